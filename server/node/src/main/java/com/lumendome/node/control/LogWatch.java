@@ -1,11 +1,11 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.Background;
-import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.replica.LogHealth;
+import com.lumendome.node.files.DiskProbe;
 import io.micrometer.core.instrument.Gauge;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,15 +20,12 @@ import org.jspecify.annotations.Nullable;
 final class LogWatch implements AutoCloseable {
   static final String PART = "the control log";
 
-  /** Five seconds: a machine that is short of CPU delays a thread by less. */
-  static final int PATIENCE_LOOKS = 50;
+  static final int PATIENCE_LOOKS = DiskProbe.PATIENCE_LOOKS;
 
   /** The others replace a leader that is silent for this long. */
   static final int LEADER_LOOKS = 10;
 
   private static final String DISK = "the control log's disk";
-  private static final int LOOK_MS = 100;
-  private static final int LOOKS_BETWEEN_PROBES = 20;
 
   private final FailingParts parts;
 
@@ -36,15 +33,13 @@ final class LogWatch implements AutoCloseable {
   private final boolean needsDisk;
 
   private final Supplier<CompletableFuture<LogHealth>> askLog;
-  private final Supplier<CompletableFuture<?>> probeDisk;
+  private final DiskProbe disk;
   private final ScheduledExecutorService timer = Background.timer("control-watch");
   private volatile LogHealth health;
 
   // The timer's.
   private CompletableFuture<LogHealth> answer;
   private int looksSinceAsked;
-  private CompletableFuture<?> probe = CompletableFuture.completedFuture(true);
-  private int looksSinceProbed;
   private @Nullable String probeFailure;
 
   LogWatch(
@@ -55,7 +50,7 @@ final class LogWatch implements AutoCloseable {
     parts = node.parts();
     needsDisk = node.membership().self().role() == Role.REGISTRAR;
     this.askLog = askLog;
-    this.probeDisk = probeDisk;
+    disk = new DiskProbe(probeDisk);
     health = atStart;
     answer = CompletableFuture.completedFuture(atStart);
     Gauge.builder("lumen.control.index", () -> health.index()).register(node.metrics());
@@ -67,7 +62,7 @@ final class LogWatch implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
   void start() {
-    timer.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
+    timer.scheduleWithFixedDelay(this::look, 0, DiskProbe.LOOK_MS, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -77,7 +72,7 @@ final class LogWatch implements AutoCloseable {
 
   void look() {
     lookAtLog();
-    lookAtDisk();
+    probeFailure = disk.look();
     report();
   }
 
@@ -94,18 +89,6 @@ final class LogWatch implements AutoCloseable {
     } else if (looksSinceAsked == PATIENCE_LOOKS) {
       String why = "its thread does not answer, as when its disk hangs";
       health = new LogHealth(health.index(), false, false, why, true, health.diskFailure());
-    }
-  }
-
-  private void lookAtDisk() {
-    looksSinceProbed++;
-    if (probe.isDone() && looksSinceProbed >= LOOKS_BETWEEN_PROBES) {
-      probeFailure =
-          probe.isCompletedExceptionally() ? Causes.describe(probe.exceptionNow()) : null;
-      probe = probeDisk.get();
-      looksSinceProbed = 0;
-    } else if (looksSinceProbed == PATIENCE_LOOKS) {
-      probeFailure = "a write hangs";
     }
   }
 

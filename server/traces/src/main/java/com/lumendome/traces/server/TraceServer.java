@@ -88,6 +88,7 @@ public final class TraceServer implements PeerMachine {
   private final TraceStore store;
   private final AgesFeed ages;
   private final ForgottenFeed forgotten;
+  private final StoreDiskWatch disk;
   private final Timer commits;
   private final long boot = MeasuredTime.thisBoot();
   private long nextCommitUs = MachineLoop.nowUs();
@@ -124,6 +125,7 @@ public final class TraceServer implements PeerMachine {
                     Thread.ofPlatform().name("crowd-maps").daemon().factory())));
     this.ages = new AgesFeed(node, store);
     this.forgotten = new ForgottenFeed(node, store);
+    this.disk = new StoreDiskWatch(node.parts(), node.dataFolder());
     this.commits = node.metrics().timer("lumen.traces.commit");
     this.health = store.health(MachineLoop.nowUs());
   }
@@ -162,6 +164,7 @@ public final class TraceServer implements PeerMachine {
    */
   @Override
   public void tick(long nowUs) {
+    disk.tick(health.hasRoom(), nowUs);
     if (nowUs >= nextExpiryUs) {
       nextExpiryUs = nowUs + EXPIRY_CHECK_US;
       ages.tick();
@@ -223,11 +226,7 @@ public final class TraceServer implements PeerMachine {
     return storage
         .tableDamage()
         .map(damage -> "a file is damaged, so start it with an empty folder (" + damage + ")")
-        .or(() -> Optional.ofNullable(health.obstacle()))
-        .or(
-            () ->
-                Optional.of("neither peer answers, so it can save nothing")
-                    .filter(_ -> health.linkedPeers() == 0));
+        .or(() -> Optional.ofNullable(health.obstacle()));
   }
 
   private HttpError notReady() {

@@ -133,9 +133,15 @@ final class Readiness {
                       .formatted(KnownGroups.name(group), enrolment.group()))
           .orElse(CATCHING_UP);
     }
-    return enrolment.stands()
-        ? null
-        : "its group " + enrolment.group() + " was replaced or forgotten";
+    if (!enrolment.stands()) {
+      return "its group " + enrolment.group() + " was replaced or forgotten";
+    }
+    if (left.takesCopies(nowUs) || right.takesCopies(nowUs)) {
+      return null;
+    }
+    return left.linked(nowUs) || right.linked(nowUs)
+        ? "neither peer can take a copy, so it can save nothing"
+        : "neither peer answers, so it can save nothing";
   }
 
   private Optional<String> disagreement() {

@@ -204,6 +204,11 @@ final class Replica {
     return last.vote().counts() && knowEachOther() && sharedItsDeletes();
   }
 
+  /** Whether it would store and confirm a new upload. */
+  boolean takesCopies(long nowUs) {
+    return linked(nowUs) && last.hasRoom() && last.vote().counts() && knowEachOther();
+  }
+
   /** Whether the peer has said since this store's start that it votes in the same group. */
   boolean vouches() {
     return echoedCommit > 0 && agrees() && last.vote().counts();

@@ -3,6 +3,7 @@ package com.lumendome.node.control.history;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.DataFolder;
+import com.lumendome.node.files.DiskProbe;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -11,7 +12,6 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -49,9 +49,6 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private static final byte ENTRY = 2;
   private static final byte TERM = 3;
   private static final byte SEAL = 4;
-
-  /** A new block each time, since a full disk still takes a write over old bytes. */
-  private static final int PROBE_BYTES = 4_096;
 
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
 
@@ -108,9 +105,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     requireFile();
     FileChannel held = lock;
     if (held != null) {
-      held.write(ByteBuffer.allocate(PROBE_BYTES), 0);
-      held.force(false);
-      held.truncate(0);
+      DiskProbe.writeTo(held);
     }
     witness.renewIfGone();
   }
