@@ -158,7 +158,12 @@ final class Arrivals {
   private void refuse(Session session, long nowUs) {
     refused++;
     Goodbye full = Goodbye.of(Reason.FULL, "site " + config.id() + " has no room");
-    List<SiteMessage> burst = new ArrayList<>(siteLists.messagesFor(session.hello));
+    Hello hello = session.hello;
+    List<SiteMessage> burst =
+        new ArrayList<>(
+            hello.need() == Need.NEWCOMER && !hello.can(Ability.INVITED) && admission.ownRoom() <= 0
+                ? siteLists.messagesWithSiblingsFull(hello)
+                : siteLists.messagesFor(hello));
     if (session.hedges) {
       burst.add(full);
       session.outbox.sendNow(burst.toArray(SiteMessage[]::new));

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.Steerable;
@@ -44,6 +45,11 @@ record SteerableSession(Session session) implements Steerable {
   @Override
   public boolean wasRouted() {
     return session.hello.can(Ability.ROUTED);
+  }
+
+  @Override
+  public boolean isUnconfirmed() {
+    return session.place().ground == AdmissionState.Ground.UNCONFIRMED;
   }
 
   @Override

@@ -199,8 +199,11 @@ final class MovePlan {
     return option.homeward() || hasShow ? margin : margin * NEW_SHOW_FACTOR;
   }
 
-  private static boolean isOpen(Option option, Mover mover) {
+  /** A sibling would take an unconfirmed viewer for one that has a place in the site. */
+  private boolean isOpen(Option option, Mover mover) {
     return option.route().hasRoom(option.homeward())
+        && !(mover.viewer().isUnconfirmed()
+            && census.siblings().contains(option.route().partner.id))
         && (mover.viewer().roams() || !option.needsRoaming())
         && !option.route().partner.id.equals(mover.history().avoided());
   }

@@ -18,6 +18,11 @@ public interface Steerable {
     return false;
   }
 
+  /** Whether it is here beyond the site's capacity, on its own word alone. */
+  default boolean isUnconfirmed() {
+    return false;
+  }
+
   /** Of its show, in bytes a second. A show's sharp levels grow with it. */
   double baseRate();
 

@@ -39,6 +39,7 @@ final class Region {
     boolean follows = true;
     boolean roams = true;
     boolean watchesOn = true;
+    boolean unconfirmed;
 
     /** Its level is this much lower at any site but its home. */
     double lossAway;
@@ -63,6 +64,11 @@ final class Region {
     @Override
     public Residence residence() {
       return residence;
+    }
+
+    @Override
+    public boolean isUnconfirmed() {
+      return unconfirmed;
     }
 
     @Override

@@ -43,4 +43,15 @@ class SiblingsSteeringTest {
     assertThat(region.moves()).isEqualTo(second.viewers.size());
     assertThat(second.steering.status().guests()).isZero();
   }
+
+  @Test
+  void anUnconfirmedViewerIsSteeredOnlyToAnotherSite() {
+    limitGuestsTo(20);
+    first.join(200).forEach(viewer -> viewer.unconfirmed = true);
+
+    region.run(30);
+
+    assertThat(second.viewers).isEmpty();
+    assertThat(bergen.viewers).hasSize(20);
+  }
 }

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -76,9 +77,29 @@ public final class SiteLists {
   }
 
   public List<SiteMessage> messagesFor(Hello hello) {
-    return hello.can(Ability.REFUGES) && !(ranking.isEmpty() && siblings.isEmpty())
-        ? List.of(neighbors, refuges)
-        : List.of(both);
+    return hearsOfRefuges(hello) ? List.of(neighbors, refuges) : List.of(both);
+  }
+
+  /**
+   * For a newcomer to a full site. The siblings' room is for a failover, and by the time that each
+   * of them had refused it, it would have to ask one as a last resort.
+   */
+  public List<SiteMessage> messagesWithSiblingsFull(Hello hello) {
+    return hearsOfRefuges(hello)
+        ? List.of(withSiblingsFull(neighbors), refuges)
+        : List.of(withSiblingsFull(both));
+  }
+
+  private boolean hearsOfRefuges(Hello hello) {
+    return hello.can(Ability.REFUGES) && !(ranking.isEmpty() && siblings.isEmpty());
+  }
+
+  private Neighbors withSiblingsFull(Neighbors list) {
+    Set<String> full = siblings.stream().map(neighborAddresses::get).collect(toSet());
+    return new Neighbors(
+        list.sites().stream()
+            .map(it -> full.contains(it.address()) ? new Neighbor(it.address(), 0) : it)
+            .toList());
   }
 
   /** Changes whenever the messages do. */

@@ -1,0 +1,15 @@
+# A site of three machines held 23 viewers for a capacity of 20
+
+**Found by** the model that [mended a larger excess](machines-pass-their-sites-limits.md), when it ran that tester's case again.
+
+**How it showed.** Two viewers a second came to one machine, on paths of 40 ms, and a neighbor had room. A site of one machine held 20.
+
+**Wrong guesses.** That the machines' counts lagged during moves, or that moves between them were admitted too freely. A log of every admission showed that all 20 places were counted exactly.
+
+**Causes.** A refusal listed the other machines with the room that they keep for a failover. So a newcomer dialed each, at 160 ms a time, and was refused by each. By then it was short of time, and asked the first as a last resort, which takes a few on their word. Steering then moved such viewers to a sibling, which booked them as residents. That made room for the next few, until the reserve for a failover was used up.
+
+**Fix.** A full site tells a newcomer that its other machines have no room. Steering moves an unconfirmed viewer only to another site. No player had to change.
+
+**What stays.** Machines learn of each other's viewers once a tick. Those who reach different machines within that tick can all get the last places, and machines that are cut off from each other each admit as many as their own share of the link carries. To rule that out, each join would have to wait for the keeper, and a cut-off machine could admit nobody.
+
+**Tests.** `WholeSiteStoriesTest.distantNewcomersToAFullSiteDoNotSpendTheirTimeOnItsOtherMachines` and `SiblingsSteeringTest.anUnconfirmedViewerIsSteeredOnlyToAnotherSite`. The earlier story had paths of 20 ms, and so passed.
