@@ -12,6 +12,6 @@
 
 **Cost.** Such a machine serves nobody beside a dead sibling, until that is out of the map or named with `--stopped`.
 
-**Limit.** A machine that is falsely named with `--stopped`, or that restarts on a file from when it was alone and reaches no registrar, still sends base layers within the whole link. Grants always fit.
+**Limit.** A machine that is falsely named with `--stopped`, or that restarts on a file from when it was alone and reaches no registrar, still sends base layers within the whole link. Grants always fit. [A later fix](old-file-takes-whole-link.md) mended the second, and says why the first must stay.
 
 **Test.** `LinkLeaseTest.aNewMachineWaitsForOneThatIsCutOffAndMayStillHaveTheWholeLink` and `MapApplyTest.aMachineFromACopiedFileTakesNoLinkWhileTheOldOneIsSilent`.

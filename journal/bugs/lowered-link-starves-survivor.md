@@ -10,6 +10,6 @@
 
 **Not chosen.** To shrink the silent machine's floor, or never to lease less than a floor. The machine may only be cut off, and still be sending.
 
-**Limit.** A copied file is not checked in this way. The survivor then has what the old floor leaves, until the dead machine is out of the file.
+**What was left.** A copied file is not checked in this way, and needed [a fix of its own](copied-file-starves-survivor.md).
 
 **Test.** `MapApplyTest.aRunningMachineKeepsItsSiteAndASilentOneTheSitesLink`.

@@ -10,6 +10,6 @@
 
 **Not chosen.** An id for each disk. Every replaced disk would then make `viewings` fail until the operator had answered for it.
 
-**Limit.** A move by copied files, or to a machine that takes over the address, is not noticed.
+**Limit.** A move by copied files, or to a machine that takes over the address, was not noticed, so [another fix](site-moved-by-files-strands-records.md) has replaced this one.
 
 **Test.** `MapApplyTest.aMovedSitesRecordsAreMissedUnlessItsFolderCameAlong`.

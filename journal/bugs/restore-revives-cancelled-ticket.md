@@ -1,6 +1,6 @@
 # After a restore, a cancelled showing's lost tickets worked again
 
-**Found by** an independent model tester of the control log's fixes, by reading.
+**Found by** a model, by reading.
 
 **How it showed.** Sell a showing's ticket after a backup, restore the image, cancel the showing, and schedule it again for the same time. The ticket played.
 

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.awaitility.core.ThrowingRunnable;
 
@@ -21,6 +22,17 @@ final class InProcessCluster implements AutoCloseable {
   InProcessCluster(Path folder, int sites) throws IOException {
     file = folder.resolve("cluster.yaml");
     LocalCluster.create(file, sites);
+  }
+
+  private InProcessCluster(Path file) {
+    this.file = file;
+  }
+
+  /** One whose file is as an operator has it. */
+  static InProcessCluster madeByInit(Path folder, int sites) throws IOException {
+    int port = LocalCluster.freePorts(LocalCluster.ports(sites));
+    InProcess.lumen(folder, 0, "init", "--port=" + port, "--sites=" + sites, "--byte-scale=0.01");
+    return new InProcessCluster(folder.resolve("cluster.yaml"));
   }
 
   static void soon(ThrowingRunnable holds) {
@@ -39,6 +51,10 @@ final class InProcessCluster implements AutoCloseable {
     for (String id : ids) {
       nodes.put(id, InProcess.start(file, id, cluster().member(id).role()));
     }
+  }
+
+  Node node(String id) {
+    return Objects.requireNonNull(nodes.get(id));
   }
 
   void stop(String... ids) {

@@ -1,20 +1,21 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
+import com.lumendome.node.tickets.SiteDisks;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -28,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,9 +52,7 @@ class MapApplyTest {
 
   @BeforeEach
   void create() throws IOException {
-    int port = LocalCluster.freePorts(LocalCluster.ports(2));
-    InProcess.lumen(folder, 0, "init", "--port=" + port, "--sites=2", "--byte-scale=0.01");
-    operators = folder.resolve("cluster.yaml");
+    operators = InProcessCluster.madeByInit(folder, 2).file();
     layout = ClusterFile.read(operators);
     machines = Files.copy(operators, folder.resolve("machines.yaml"));
   }
@@ -121,21 +119,48 @@ class MapApplyTest {
   void aMovedSitesRecordsAreMissedUnlessItsFolderCameAlong(boolean cameAlong) throws IOException {
     runOn(LONE, "s1");
     stopOnceItHasRun();
-    String disk = "s1@" + layout.member("s1").address();
-    SiteSpec there = layout.site("s2");
-    apply(
-        0,
-        "{id: s1, address: '%s', viewer_address: '%s', link_mbps: 8000, cache_memory_mb: 64, data: data/%s}"
-            .formatted(there.member().address(), there.viewerAddress(), cameAlong ? "s1" : "new"));
-    assertThat(InProcess.lumen(operators, 3, "viewings")).contains("--forget-site " + disk);
 
+    apply(0, loneAt(layout.site("s2"), cameAlong ? "s1" : "new"));
+
+    InProcess.lumen(operators, 3, "viewings");
     start(operators, "s1");
     if (!cameAlong) {
-      soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
-      InProcess.lumen(operators, 0, "viewings", "--forget-site", disk);
+      InProcess.lumen(operators, 0, "viewings", "--forget-site", diskLeftBehind());
     }
+    soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
+    assertThat(usedSites()).containsExactly("s1");
+  }
 
-    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
+  @Test
+  void soAreThoseOfOneThatACopiedFileHasMovedUntilItIsBack() throws IOException {
+    runOn(LONE, "s1");
+    stopOnceItHasRun();
+
+    MapText.setSites(operators, layout, loneAt(layout.site("s1"), "new"));
+    start(operators, "s1");
+    String first = diskLeftBehind();
+    assertThat(first).startsWith("s1@" + layout.member("s1").address());
+
+    nodes.remove("s1").close();
+    start(machines, "s1");
+    soon(() -> assertThat(usedSites()).hasSize(2).doesNotContain(first));
+  }
+
+  @Test
+  void aMachineThatHasSharedItsLinkTakesNoneOfItOnAnOldFileAlone() throws IOException {
+    MapText.setSites(machines, layout, PAIR);
+    start(machines, "s1");
+    soon(() -> assertThat(nodes.get("s1").dataFolder().resolve("shares-link")).exists());
+    nodes.remove("s1").close();
+
+    MapText.setSites(machines, layout, LONE);
+    start(machines, "s1");
+    // It would have taken the whole link after 0.25 s.
+    soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(4));
+    assertThat(hasFloor("s1")).isFalse();
+
+    start(machines, "registrar1", "registrar2");
+    soon(() -> assertThat(hasFloor("s1")).isTrue());
   }
 
   @Test
@@ -190,8 +215,29 @@ class MapApplyTest {
   }
 
   private void stopOnceItHasRun() {
-    soon(() -> assertThat(KnownMap.newest(layout, machines).usedSites()).contains(Set.of("s1")));
+    soon(() -> assertThat(usedSites()).containsExactly("s1"));
     nodes.remove("s1").close();
+  }
+
+  private static String loneAt(SiteSpec place, String folder) {
+    return "{id: s1, address: '%s', viewer_address: '%s', link_mbps: 8000, cache_memory_mb: 64, data: data/%s}"
+        .formatted(place.member().address(), place.viewerAddress(), folder);
+  }
+
+  /** Waits until the log has one, and checks that a command names it. */
+  private String diskLeftBehind() {
+    soon(() -> assertThat(usedSites()).hasSize(2));
+    String disk = usedSites().stream().filter(SiteDisks::isPlace).findAny().orElseThrow();
+    assertThat(InProcess.lumen(operators, 3, "viewings")).contains("--forget-site " + disk);
+    return disk;
+  }
+
+  private Set<String> usedSites() {
+    return KnownMap.newest(layout, machines).usedSites().orElseThrow();
+  }
+
+  private boolean hasFloor(String id) throws IOException {
+    return Json.MAPPER.valueToTree(statusOf(id)).findValue("has_floor").booleanValue();
   }
 
   private NodeStatus statusOf(String id) throws IOException {
@@ -212,10 +258,6 @@ class MapApplyTest {
   private String apply(int status, String sites, String... options) throws IOException {
     MapText.setSites(operators, layout, sites);
     return InProcess.lumen(operators, status, "map apply", options);
-  }
-
-  private static void soon(ThrowingRunnable holds) {
-    await().atMost(Duration.ofSeconds(60)).untilAsserted(holds);
   }
 
   private void start(Path file, String... ids) throws IOException {

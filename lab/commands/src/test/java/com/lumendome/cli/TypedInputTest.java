@@ -1,8 +1,8 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.InProcessCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
@@ -14,11 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,10 +131,6 @@ class TypedInputTest {
     for (String id : List.of("registrar1", "registrar2", "origin1", "s1")) {
       nodes.put(id, InProcess.start(on, id, ClusterFile.read(on).member(id).role()));
     }
-  }
-
-  private static void soon(ThrowingRunnable holds) {
-    await().atMost(Duration.ofSeconds(60)).untilAsserted(holds);
   }
 
   private String lumen(int status, String command, String... arguments) {

@@ -11,11 +11,8 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
-import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
 import com.lumendome.node.map.MapState;
-import com.lumendome.node.tickets.AccessChange;
-import com.lumendome.node.tickets.FormerAddresses;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +22,6 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -134,28 +130,12 @@ final class MapRollOut implements AutoCloseable {
   /** Returns the map as the log has it, but for its place there. */
   MapEdition commit() {
     if (!repeats) {
-      noteDisksLeftBehind();
       version = next.mapVersion() + 1;
       firstFor = ids(MapChanges::resharing);
       packed = MapEdition.pack(next);
       MapState.propose(log, version, packed, firstFor).join().orThrow();
     }
     return new MapEdition("", 0, version, packed);
-  }
-
-  /** Before the map, so that no move is committed without its note. */
-  private void noteDisksLeftBehind() {
-    List<Member> moved = steps.getLast().moved();
-    Optional<Set<String>> used =
-        moved.isEmpty() ? Optional.empty() : KnownMap.newest(next, file).usedSites();
-    for (Member edge : moved) {
-      if (used.map(sites -> sites.contains(edge.id())).orElse(true)) {
-        new AccessChange.SiteDisk(FormerAddresses.diskOf(edge), true)
-            .proposeTo(log)
-            .join()
-            .orThrow();
-      }
-    }
   }
 
   /** Waits until the nodes run on the committed map, and returns what is left to do. */

@@ -10,7 +10,7 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.FormerAddresses;
+import com.lumendome.node.tickets.SiteDisks;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -65,8 +65,8 @@ public record RemovedSites(KnownMap map) {
   }
 
   private static String advice(String site) {
-    if (FormerAddresses.isDiskOfMovedSite(site)) {
-      return ("the site %s has been given another address, and its viewing records may have stayed"
+    if (SiteDisks.isPlace(site)) {
+      return ("the site %s has moved to another machine or folder, and its viewing records may have stayed"
               + " behind. Restart it on its old data folder, or erase that and run 'lumen viewings"
               + " CLUSTER.yaml --forget-site %1$s'")
           .formatted(site);

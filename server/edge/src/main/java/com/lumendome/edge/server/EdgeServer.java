@@ -130,6 +130,7 @@ public final class EdgeServer {
     NodeAccess access = NodeAccess.install(node);
     JoinGate gate = node.own(new JoinGate(node, access.log()));
     link.waitFor(gate::mustHear);
+    new SharedLinkMark(node, link).keepTrue();
     FrontDoor door = new FrontDoor(node);
     door.findShowsWith(
         title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));

@@ -55,11 +55,6 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
                     && (edge.linkMbps() != old.linkMbps() || edge.viewers() != old.viewers())));
   }
 
-  /** The machines that have another address afterwards, as they were. */
-  public List<Member> moved() {
-    return machinesWhere((old, edge) -> !edge.member().address().equals(old.member().address()));
-  }
-
   /** The machines whose site has another id afterwards. */
   public List<Member> regrouped() {
     return machinesWhere((old, edge) -> !edge.machines().site().equals(old.machines().site()));

@@ -18,10 +18,13 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -65,7 +68,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
       @Nullable List<Ancestry.EpochSpan> epochs,
       @Nullable Set<Long> overwritten) {}
 
-  private final Map<String, KeyUse> uses = new TreeMap<>();
+  private final NavigableMap<String, KeyUse> uses = new TreeMap<>();
   private final Set<String> usedSites = new TreeSet<>();
   private final Set<String> mergedRegistrars = new TreeSet<>();
   private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
@@ -227,6 +230,12 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   /** The highest number that was {@link AccessChange#noting noted} under this name, or 0. */
   long noted(String name) {
     return use(name).lastExpiryS();
+  }
+
+  /** Of the names that begin so, the one with the highest {@link #noted} number. */
+  synchronized Optional<String> highestNoteUnder(String prefix) {
+    return uses.subMap(prefix, prefix + Character.MAX_VALUE).keySet().stream()
+        .max(Comparator.comparingLong(this::noted));
   }
 
   /** By the id of a ticket key, or of a show. */

@@ -4,7 +4,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.ShowCatalogue;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.showings.Showing;
@@ -54,18 +53,13 @@ public final class NodeAccess {
     boolean isOrigin = node.membership().isOrigin();
     if (isOrigin) {
       upkeep.add(_ -> SaleEpochs.noteFirstNaming(log, node.id()));
+      upkeep.add(this::countHours);
+    } else {
+      boolean isNewFolder = log.index() == 0 && !upkeep.isUpgrading();
+      upkeep.add(new SiteDisks(node.dataFolder(), node.membership().self(), isNewFolder)::notes);
+      upkeep.add(this::noteDisk);
     }
-    upkeep.add(isOrigin ? this::countHours : this::noteDisk);
     upkeep.add(state -> RetiredKeys.notes(state, node.tickets()));
-    if (node.membership().self().role() == Role.EDGE) {
-      List<String> brought = FormerAddresses.noteStart(node.dataFolder(), node.membership().self());
-      upkeep.add(
-          state ->
-              brought.stream()
-                  .filter(it -> state.usedSites().contains(it))
-                  .<AccessChange>map(it -> new SiteDisk(it, false))
-                  .toList());
-    }
     routes =
         new AccessRoutes(
             node,

@@ -2,6 +2,7 @@ package com.lumendome.edge.site.lease;
 
 import com.lumendome.edge.site.lease.SliceMessage.Lease;
 import com.lumendome.edge.site.lease.SliceMessage.Report;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.LinkSupply;
@@ -42,6 +43,10 @@ public final class LinkLease implements LinkSupply {
   private long startUs = Long.MAX_VALUE;
   private Predicate<String> mayLackThisFile = _ -> false;
   private boolean ousted;
+
+  /** Whether it has had siblings since it last kept the link alone. */
+  private volatile boolean shared;
+
   private long leasedAtUs;
 
   /** Takes the incarnation of the machine's site. */
@@ -75,6 +80,19 @@ public final class LinkLease implements LinkSupply {
    */
   public void waitFor(Predicate<String> machines) {
     mayLackThisFile = machines;
+  }
+
+  /** Says that an earlier life of this machine {@link #mayBeShared may have shared} the link. */
+  public void presumeShared() {
+    shared = true;
+  }
+
+  /**
+   * If so, a file that gives it the whole link may be old, and only the registrars can tell. Any
+   * thread may ask.
+   */
+  public boolean mayBeShared() {
+    return shared;
   }
 
   private List<String> silent() {
@@ -127,6 +145,7 @@ public final class LinkLease implements LinkSupply {
     siblings.tick(nowUs);
     holder.startTick(fromUs, terms.floor());
     seat.setEligible(hasFloor() || silent().stream().noneMatch(mayLackThisFile));
+    shared = !terms.alone() || (shared && !isKeeper(nowUs));
     if (terms.alone()) {
       presumeWholeLink(nowUs);
     }
@@ -159,7 +178,7 @@ public final class LinkLease implements LinkSupply {
   private void presumeWholeLink(long nowUs) {
     ousted = seat.isOutrankedBySharers() || (ousted && !isKeeper(nowUs));
     if (seats.firstGroupAnswers(nowUs) || nowUs - startUs >= OBJECTION_US) {
-      holder.presumeFloor(ousted ? 0 : terms.link());
+      holder.presumeFloor(ousted ? 0 : shared ? holder.floor() : terms.link());
     }
   }
 
@@ -195,10 +214,18 @@ public final class LinkLease implements LinkSupply {
     // While every machine obeys this one alone, it does not matter who has the seat.
     boolean unrivalled =
         seated || floors.keySet().stream().allMatch(id -> ledger.isBound(id, nowUs + lifeUs));
-    double room = roomForAFloor(all.keySet(), floors);
+    double room = roomForAFloor(siblings.link(), all.keySet(), floors);
+    double formerRoom = roomForAFloor(siblings.linkOfTheSilent(), all.keySet(), floors);
+    // The floors fit the link that a silent machine knows. If a lower one has no room for the base
+    // layers beside that machine's floor, the others go on as if they had no seat.
+    boolean cramped = room < Math.min(siblings.floor(), formerRoom) && outgrow(all, room);
+    boolean granting = seated && !cramped;
     ToDoubleFunction<Report> floorOf =
-        it -> Math.min(siblings.floor(), Math.max(room, seated ? 0 : it.holding().floor()));
-    double total = unrivalled ? siblings.link() : pool(all, floors, floorOf);
+        it ->
+            Math.min(
+                siblings.floor(),
+                Math.max(cramped ? formerRoom : room, seated ? 0 : it.holding().floor()));
+    double total = unrivalled && !cramped ? siblings.link() : pool(all, floors, floorOf);
     double spare = total - ledger.usedBeside(all.keySet(), floors, nowUs, nowUs + lifeUs);
     Map<String, LinkDemand> demands = new TreeMap<>();
     all.forEach((id, report) -> demands.put(id, report.demand()));
@@ -219,7 +246,7 @@ public final class LinkLease implements LinkSupply {
                     lifeUs,
                     rate,
                     floorOf.applyAsDouble(report),
-                    seated),
+                    granting),
                 nowUs);
           }
         });
@@ -229,13 +256,20 @@ public final class LinkLease implements LinkSupply {
    * A silent machine may have a larger floor from before an edit, and all must fit the link. Only a
    * seated keeper takes a floor away for that.
    */
-  private double roomForAFloor(Set<String> inTouch, Map<String, Double> floors) {
+  private static double roomForAFloor(
+      double link, Set<String> inTouch, Map<String, Double> floors) {
     double silent =
         floors.entrySet().stream()
             .filter(it -> !inTouch.contains(it.getKey()))
             .mapToDouble(Map.Entry::getValue)
             .sum();
-    return Math.max(0, siblings.link() - silent) / inTouch.size();
+    return Math.max(0, link - silent) / inTouch.size();
+  }
+
+  /** Whether the base layers of these machines need more than this rate for each. */
+  private static boolean outgrow(Map<String, Report> all, double rate) {
+    return all.values().stream().mapToDouble(it -> it.demand().baseBytesPerSecond()).sum()
+        > all.size() * rate * LinkBudget.PAYLOAD_SHARE;
   }
 
   private void issue(String machine, Lease lease, long nowUs) {

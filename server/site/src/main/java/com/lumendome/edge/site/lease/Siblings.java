@@ -76,6 +76,15 @@ final class Siblings {
     return lowest(terms.link(), Report::link);
   }
 
+  /** The highest link that a silent machine may still go by, or 0. */
+  double linkOfTheSilent() {
+    return last.values().stream()
+        .filter(this::isSilent)
+        .mapToDouble(it -> it.report.link())
+        .max()
+        .orElse(0);
+  }
+
   /** Each machine's floor, by the lowest of the files in the same way. */
   double floor() {
     return link() * lowest(terms.floorShare(), Report::floorShare);

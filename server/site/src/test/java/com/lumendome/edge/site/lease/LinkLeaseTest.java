@@ -197,6 +197,43 @@ class LinkLeaseTest {
   }
 
   @Test
+  void besideADeadMachineALoweredLinkStillCarriesTheBaseLayers() {
+    viewers("a", 50, 1);
+    start(TWO);
+    rig.crash("b");
+    rig.run(2);
+    rig.edit(file(LINK / 4, "a", "b"), "a");
+    for (int tick = 0; tick < 160; tick++) {
+      rig.run(0.025);
+      assertThat(rig.share("a").slice()).isGreaterThan(0.089 * LINK);
+    }
+    assertSlice("a", 0.09, false);
+
+    rig.start("b", file(LINK / 4, "a", "b"));
+    rig.run(4);
+    assertThat(rig.share("a").leased()).isTrue();
+    assertThat(rig.share("a").slice() + rig.share("b").slice())
+        .isBetween(0.24 * LINK, 0.2501 * LINK);
+  }
+
+  @Test
+  void aFileFromWhenItWasAloneGivesAMachineTheWholeLinkOnlyWithTheSeat() {
+    start(TWO);
+    rig.cutOff("b", List.of("a", "r1", "r2", "r3"));
+    rig.run(2);
+    rig.edit(file(LINK, "b"), "b");
+    rig.run(2);
+    assertSlice("b", 0.36, false);
+
+    rig.crash("a");
+    rig.cuts.clear();
+    rig.run(4);
+    rig.cutOff("b", REGISTRARS);
+    rig.run(2);
+    assertSlice("b", 1, false);
+  }
+
+  @Test
   void aSiteOfOneMachineFollowsItsLinkBothWays() {
     start(ONE);
     rig.edit(file(LINK / 4, "a"), "a");
