@@ -393,6 +393,22 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aSaleThatTheCopyLacksIsJudgedOnlyAfterAReadOfTheLog() {
+    MemoryLog lagging = new MemoryLog();
+    revoke("bob");
+    revoke("cy");
+    Ticket sold = judge().admit(issue("ann", Ticket.OPEN)).ticket();
+    String ticket = issuer().sign(sold.inEpochs(List.of(7L)));
+    log = lagging;
+    revoke("ann");
+
+    log.setReachable(false);
+    assertDenied(ticket, Kind.SITE, "not heard of the ticket's sale");
+    log.setReachable(true);
+    assertDenied(ticket, Kind.TICKET, "revoked");
+  }
+
+  @Test
   void aCancelledShowingsTicketStaysDeadWhenTheSameIsScheduledAgain() throws IOException {
     Showing gala = new Showing("gala", SHOW.toString(), 5_000, "origin1", 0, false);
     Ticket.Extras extras = new Ticket.Extras("", "gala", 5_000, Optional.empty());

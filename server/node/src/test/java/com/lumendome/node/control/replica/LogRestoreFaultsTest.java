@@ -48,6 +48,7 @@ class LogRestoreFaultsTest {
         new SimulatedTickets(LogWorld.founded(0), SimulatedTickets.keysIn(folder))
             .sell("ann")
             .orElseThrow(),
+        List.of(),
         1);
     history.confirmed(1);
     assertThatThrownBy(() -> history.checkKept(Set.of())).hasMessageContaining("dropped");
@@ -126,7 +127,13 @@ class LogRestoreFaultsTest {
     }
 
     private void sell(String viewer) {
-      ifUp("o1", () -> tickets.sell(viewer).ifPresent(ticket -> history.sold(ticket, commit())));
+      ifUp(
+          "o1",
+          () ->
+              tickets
+                  .sell(viewer)
+                  .ifPresent(
+                      ticket -> history.sold(ticket, List.copyOf(world.numbers("o1")), commit())));
     }
 
     private void revoke(String viewer) {

@@ -20,8 +20,14 @@ import java.util.function.Function;
  * so a copy that has the number has them too.
  */
 final class RestoreHistory {
-  /** {@code number} is 0 if its own commit was not confirmed. */
-  private record Sale(TicketJudge.Admitted ticket, int revocationsBefore, long number) {}
+  /**
+   * A ticket that was sold.
+   *
+   * @param number 0 if its own commit was not confirmed
+   * @param followsAll whether its origin had every revocation of the viewer that was ever tried
+   */
+  private record Sale(
+      TicketJudge.Admitted ticket, int revocationsBefore, long number, boolean followsAll) {}
 
   private final List<Sale> sales = new ArrayList<>();
   private final Map<String, List<Long>> revocations = new HashMap<>();
@@ -31,8 +37,9 @@ final class RestoreHistory {
     owed.add(number);
   }
 
-  void sold(TicketJudge.Admitted ticket, long number) {
-    sales.add(new Sale(ticket, revocationsOf(ticket.ticket().viewer()).size(), number));
+  void sold(TicketJudge.Admitted ticket, List<Long> atOrigin, long number) {
+    List<Long> before = revocationsOf(ticket.ticket().viewer());
+    sales.add(new Sale(ticket, before.size(), number, atOrigin.containsAll(before)));
   }
 
   void revoked(String viewer, long number) {
@@ -60,7 +67,7 @@ final class RestoreHistory {
         assertThat(site.apply(sale.ticket))
             .as("a revocation ends every earlier ticket")
             .isPresent();
-      } else if (all.isEmpty() || (later.isEmpty() && numbers.contains(sale.number))) {
+      } else if (later.isEmpty() && (numbers.contains(sale.number) || sale.followsAll)) {
         assertThat(site.apply(sale.ticket))
             .as("a later ticket works")
             .isNotEqualTo(Optional.of(Denial.Kind.TICKET));
