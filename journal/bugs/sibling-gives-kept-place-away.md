@@ -1,9 +1,11 @@
-# A site's other machine gives a kept place away
+# At a site of several machines, a viewer who replaced its ticket lost its place
 
 **Found by** an independent model tester of the core.
 
-**How it showed.** At a site of two machines, 11 viewers played and five waited. Some called `replaceTicket`, one at a time. In each of two runs, one of them was refused and stalled until the run ended, while a waiter got its place. With one machine, none of eight did. In 0.6.0, which kept no places, all eight stalled.
+**How it showed.** With 11 playing and 5 waiting at two machines, one of a few who called `replaceTicket` was refused, and stalled.
 
-**Cause.** The place is kept only in its own machine's `WaitingLine`. `Admission.demandAt` reports one viewer fewer, so the sibling calls its own line, whose head has a standby open and may come first.
+**Cause.** Only its own machine knew of the [kept place](place-follows-the-socket.md). The sibling heard of one viewer fewer, and called the first in its own line.
 
-**Open.**
+**Fix.** A machine reports kept places as taken. It also keeps one when its own line is empty but the site is full, since somebody may wait at a sibling.
+
+**Test.** `WaitingViewersTest.theOtherMachinesOfAFullSiteHearOfAKeptPlaceAsTaken`.

@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
@@ -18,6 +19,7 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +76,10 @@ final class Admission {
   /** A site's machines admit against its one capacity, so the others' viewers count here too. */
   private int elsewhere;
 
+  /** Kept for the viewers of siblings that have just fallen silent. A failover may use it. */
+  private int unheardViewers;
+
+  private double unheardBaseRate;
   private int machines;
 
   private int residents;
@@ -129,14 +135,20 @@ final class Admission {
     elsewhere = share.elsewhere().viewers();
     reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
     maxBaseRate = link * MAX_BASE_SHARE - share.elsewhere().baseBytesPerSecond();
+    UnheardDemand unheard = share.unheard();
+    unheardViewers = unheard.viewers();
+    double withinFloors = unheard.floors() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE;
+    unheardBaseRate = Math.max(0, unheard.baseBytesPerSecond() - withinFloors);
     double spare = link / usualBaseRate - capacity;
     maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE / machines));
   }
 
   /** Viewers who are about to leave for its siblings must not take up their own room there. */
-  LinkDemand demandAt(double price, boolean losingThem) {
+  LinkDemand demandAt(double price, boolean losingThem, DoubleSummaryStatistics keptRates) {
     return new LinkDemand(
-        losingThem ? 0 : Math.max(0, roster.size() - guests), Math.max(0, baseRate), price);
+        losingThem ? 0 : Math.max(0, roster.size() - guests) + (int) keptRates.getCount(),
+        Math.max(0, baseRate) + keptRates.getSum(),
+        price);
   }
 
   /**
@@ -163,9 +175,14 @@ final class Admission {
   /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
   boolean hasPlaces(int viewers, double rate) {
     return !isOverworked()
-        && ((others() + viewers <= capacity && fits(rate))
+        && (hasVacancies(viewers, rate)
             || (fitsBesideReserve(rate)
                 && (!watch.roomForNewcomers() || unconfirmed + viewers <= mostUnconfirmed())));
+  }
+
+  /** Whether viewers may be waiting at another machine of the site. */
+  boolean isFullWithSiblings() {
+    return machines > 1 && !hasPlaces(1, usualBaseRate);
   }
 
   private long mostUnconfirmed() {
@@ -176,9 +193,9 @@ final class Admission {
       String viewer, Need need, double rate, boolean draining, long nowUs) {
     // A viewer that moves within the site is counted already, and for a moment twice.
     boolean hasPlace =
-        others() < capacity
-            || (others() <= capacity + reserve / 4 && watch.comesFromSibling(viewer));
-    if (!draining && hasPlace && fits(rate)) {
+        hasVacancies(1, rate)
+            || (others() <= capacity + reserve / 4 && watch.comesFromSibling(viewer) && fits(rate));
+    if (!draining && hasPlace) {
       return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
     }
     if (need == Need.NEWCOMER
@@ -225,7 +242,7 @@ final class Admission {
 
   /** How many more newcomers fit. Guests count against none of the site's limits. */
   int ownRoom() {
-    return capacity - others();
+    return capacity - others() - unheardViewers;
   }
 
   /** Books a better figure for a viewer that has no stream yet. False if that does not fit. */
@@ -298,7 +315,7 @@ final class Admission {
     if (cpu.full() || !fits(usualBaseRate)) {
       return Room.NOBODY;
     }
-    return others() < capacity && spares(usualBaseRate) ? Room.NEWCOMERS : Room.DISPLACED;
+    return ownRoom() > 0 && spares(usualBaseRate) ? Room.NEWCOMERS : Room.DISPLACED;
   }
 
   private Ground groundOf(List<String> lateSites, boolean nowhereElse) {
@@ -347,7 +364,7 @@ final class Admission {
   }
 
   private double baseRateForGuests() {
-    double own = baseRate - guestsBaseRate + Math.max(0, ownRoom()) * usualBaseRate;
+    double own = baseRate - guestsBaseRate + Math.max(0, capacity - others()) * usualBaseRate;
     return maxBaseRate - own - reserve * usualBaseRate;
   }
 
@@ -363,13 +380,17 @@ final class Admission {
     };
   }
 
+  private boolean hasVacancies(int viewers, double rate) {
+    return viewers <= ownRoom() && fits(rate + unheardBaseRate);
+  }
+
   private boolean fits(double rate) {
     return baseRate + rate <= maxBaseRate;
   }
 
   /** The last of the link is kept for a failover, if there is a site that could fail. */
   private boolean fitsBesideReserve(double rate) {
-    return fits(rate + (watch.any() ? reserve * usualBaseRate : 0));
+    return fits(rate + unheardBaseRate + (watch.any() ? reserve * usualBaseRate : 0));
   }
 
   private boolean makeRoom(double rate) {

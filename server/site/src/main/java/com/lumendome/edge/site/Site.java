@@ -425,7 +425,10 @@ public final class Site implements PeerMachine {
       return;
     }
     LinkDemand demand =
-        admission.demandAt(ports.allocator().price(), draining || condition.isUnheard(nowUs));
+        admission.demandAt(
+            ports.allocator().price(),
+            draining || condition.isUnheard(nowUs),
+            line.keptRates(nowUs));
     share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
     budget.fill(share);
     unleasedTicks = share.leased() || !reachesRegistrars ? 0 : unleasedTicks + 1;
@@ -482,7 +485,7 @@ public final class Site implements PeerMachine {
   /** The other half: what can wait until the bursts are on their way. */
   public void keepUp(long nowUs) {
     shards.step(shard -> shard.review(nowUs));
-    shards.all().forEach(shard -> shard.finished.forEach(it -> roster.review(it, nowUs)));
+    shards.all().forEach(shard -> shard.finished.forEach(it -> review(it, nowUs)));
     cutOff = shards.mostlyCutOff() || lacksLease();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
     hasHeardRegistrars = hasHeardRegistrars || seats.firstGroupAnswers(nowUs);
@@ -594,5 +597,12 @@ public final class Site implements PeerMachine {
       return other != null && other.isWatched(nowUs) ? 1 : 0;
     }
     return draining || fitness == Fitness.FOR_NOBODY ? 0 : admission.room();
+  }
+
+  private void review(Session session, long nowUs) {
+    if (Roster.hasFallenSilent(session, nowUs)) {
+      line.keepPlaceOf(session, nowUs);
+    }
+    roster.review(session, nowUs);
   }
 }

@@ -6,8 +6,11 @@ import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.YourTurn;
+import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 
 /**
@@ -39,6 +42,9 @@ final class WaitingLine {
 
   /** By viewer, the longest waiting first. */
   private final SequencedMap<String, Waiter> line = new LinkedHashMap<>();
+
+  /** Those in line that had a place, and some that have left it since. */
+  private final List<Waiter> kept = new ArrayList<>();
 
   private int called;
   private double calledBaseRate;
@@ -83,7 +89,7 @@ final class WaitingLine {
 
   /** A connection is ending. If that was unasked and others wait, its place is kept for a while. */
   void keepPlaceOf(Session session, long nowUs) {
-    if (!line.isEmpty()
+    if ((!line.isEmpty() || admission.isFullWithSiblings())
         && session.equals(roster.of(session.viewer))
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)
@@ -91,7 +97,14 @@ final class WaitingLine {
       Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
       waiter.hadPlace = true;
       line.putFirst(session.viewer, waiter);
+      kept.add(waiter);
     }
+  }
+
+  /** The base rates of the kept places, which the site's other machines must not give away. */
+  DoubleSummaryStatistics keptRates(long nowUs) {
+    kept.removeIf(it -> it.isGone(nowUs) || !it.equals(line.get(it.refused.viewer)));
+    return kept.stream().mapToDouble(it -> it.baseRate).summaryStatistics();
   }
 
   /** A player that has reached the end, or is leaving, stands still and bids for nothing. */

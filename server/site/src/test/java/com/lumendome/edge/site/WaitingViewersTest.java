@@ -1,9 +1,13 @@
 package com.lumendome.edge.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
@@ -104,6 +108,49 @@ class WaitingViewersTest {
   }
 
   @Test
+  void soDoesOneWhoseLinkDropsOut() {
+    fill();
+    Viewer first = ask("first");
+    playing.getLast().bidding = false;
+    rig.run(6_000);
+
+    assertThat(playing.getLast().closed).isTrue();
+    assertThat(first.got(YourTurn.class)).isEmpty();
+    assertThat(isRefused(rig.join(playing.getLast().session.viewer, Need.DISPLACED))).isFalse();
+  }
+
+  @Test
+  void theOtherMachinesOfAFullSiteHearOfAKeptPlaceAsTaken() {
+    List<LinkDemand> told = shareTheLink(UnheardDemand.NONE);
+    fill();
+    LinkDemand full = told.getLast();
+    rig.site.closed(playing.getLast().session);
+    rig.run(4_900);
+    assertThat(told.getLast().viewers()).isEqualTo(full.viewers());
+    assertThat(told.getLast().baseBytesPerSecond())
+        .isCloseTo(full.baseBytesPerSecond(), within(1.0));
+
+    rig.run(200);
+    assertThat(told.getLast().viewers()).isEqualTo(full.viewers() - 1);
+  }
+
+  @Test
+  void thePlacesOfASiblingThatHasJustFallenSilentGoToNobodyInLine() {
+    List<LinkDemand> told = shareTheLink(UnheardDemand.NONE);
+    fill();
+    shareTheLink(new UnheardDemand(1, told.getLast().baseBytesPerSecond() / playing.size(), 0));
+    Viewer first = ask("first");
+    leave(playing.getLast());
+    rig.run(1_000);
+    assertThat(first.got(YourTurn.class)).isEmpty();
+    assertThat(isRefused(ask("second"))).isTrue();
+
+    shareTheLink(UnheardDemand.NONE);
+    rig.run(50);
+    assertThat(first.got(YourTurn.class)).hasSize(1);
+  }
+
+  @Test
   void aClosedTabsPlaceComesFreeAfterFiveSeconds() {
     fill();
     Viewer first = ask("first");
@@ -144,6 +191,19 @@ class WaitingViewersTest {
     assertThat(playing).noneMatch(viewer -> viewer.closed);
     rig.run(3_000);
     assertThat(playing).filteredOn(viewer -> viewer.closed).containsExactly(playing.getLast());
+  }
+
+  /** With an empty sibling. Returns what that is told. */
+  private List<LinkDemand> shareTheLink(UnheardDemand unheard) {
+    List<LinkDemand> told = new ArrayList<>();
+    LinkShare whole = rig.site.linkShare();
+    rig.site.useLink(
+        (_, _, demand, _) -> {
+          told.add(demand);
+          return new LinkShare(
+              whole.link(), true, whole.link(), whole.capacity(), 2, LinkDemand.NONE, unheard);
+        });
+    return told;
   }
 
   private void reachTheEnd(Viewer viewer) {

@@ -172,7 +172,8 @@ public final class LinkLease implements LinkSupply {
         new LinkDemand(
             heard.values().stream().mapToInt(it -> it.demand().viewers()).sum(),
             heard.values().stream().mapToDouble(it -> it.demand().baseBytesPerSecond()).sum(),
-            0));
+            0),
+        siblings.unheard());
   }
 
   private void presumeWholeLink(long nowUs) {

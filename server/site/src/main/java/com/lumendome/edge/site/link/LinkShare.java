@@ -11,7 +11,19 @@ package com.lumendome.edge.site.link;
  * @param elsewhere the sum of the others' demand
  */
 public record LinkShare(
-    double slice, boolean leased, double link, int capacity, int machines, LinkDemand elsewhere) {
+    double slice,
+    boolean leased,
+    double link,
+    int capacity,
+    int machines,
+    LinkDemand elsewhere,
+    UnheardDemand unheard) {
+  /** Where no machine has lately fallen silent. */
+  public LinkShare(
+      double slice, boolean leased, double link, int capacity, int machines, LinkDemand elsewhere) {
+    this(slice, leased, link, capacity, machines, elsewhere, UnheardDemand.NONE);
+  }
+
   /** For a machine that has the link to itself. */
   public static LinkShare whole(double link, int capacity) {
     return new LinkShare(link, true, link, capacity, 1, LinkDemand.NONE);

@@ -90,15 +90,22 @@ public final class Roster {
   /** Why an open session has to end, or null. It changes nothing, so any shard may ask. */
   public static @Nullable Goodbye goodbyeFor(Session session, long nowUs) {
     Seat seat = session.seat();
-    long idleUs = session.stream() == null ? IDLE_WAITING_US : IDLE_US;
-    long excusedAtUs = session.stream() == null ? session.reportedAtUs : session.keptWaitingAtUs;
     if (seat != null && hasLostItsSeat(session)) {
       return displaced(seat.supersededBy(), seat.isOutlasted());
     }
-    if (Math.min(session.clock.silentUs(nowUs), nowUs - excusedAtUs) > idleUs) {
-      return Goodbye.of(Reason.IDLE, "nothing was heard for " + idleUs / 1_000_000 + " s");
+    if (hasFallenSilent(session, nowUs)) {
+      return Goodbye.of(Reason.IDLE, "nothing was heard for " + idleUs(session) / 1_000_000 + " s");
     }
     return session.stream() != null && session.stream().show.gone() ? unknownShow(session) : null;
+  }
+
+  public static boolean hasFallenSilent(Session session, long nowUs) {
+    long excusedAtUs = session.stream() == null ? session.reportedAtUs : session.keptWaitingAtUs;
+    return Math.min(session.clock.silentUs(nowUs), nowUs - excusedAtUs) > idleUs(session);
+  }
+
+  private static long idleUs(Session session) {
+    return session.stream() == null ? IDLE_WAITING_US : IDLE_US;
   }
 
   /** Ends a session that the tick has visited, or sets its next visit. */

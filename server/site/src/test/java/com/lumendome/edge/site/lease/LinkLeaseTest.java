@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.UnheardDemand;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -184,6 +185,17 @@ class LinkLeaseTest {
     rig.edit(TWO, "a");
     rig.run(0.25);
     assertSlice("b", 0.5, true);
+  }
+
+  @Test
+  void aSilentMachinesViewersCountUntilTheyHaveHadTimeToLeave() {
+    viewers("b", 50, 1);
+    start(TWO);
+    rig.cutOff("b", List.of("a"));
+    rig.run(11.9);
+    assertThat(rig.share("a").unheard()).isEqualTo(new UnheardDemand(50, 5e6, 0.36 * LINK));
+    rig.run(0.2);
+    assertThat(rig.share("a").unheard()).isEqualTo(UnheardDemand.NONE);
   }
 
   @Test
