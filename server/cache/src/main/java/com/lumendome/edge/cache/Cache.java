@@ -202,6 +202,11 @@ public final class Cache implements TileSource, AutoCloseable {
     return machine.sharpShares();
   }
 
+  /** See {@link CacheMachine#keptBaseShares}. */
+  public Map<Digest, Double> keptBaseShares() {
+    return machine.keptBaseShares();
+  }
+
   /** How much each show takes on disk, after a look at the files of these. */
   public CompletableFuture<Map<Digest, Long>> showBytesOnDisk(Collection<Digest> checked) {
     return ask(

@@ -42,6 +42,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -153,7 +154,7 @@ public final class CacheMachine implements TileSource {
         fleet.hasFillLink() ? SendQueue.usableBytesPerSecond(fleet.self().mbps()) : 0);
   }
 
-  /** Sets how to learn what share of a show another edge has on its disk. */
+  /** Sets how to learn what share of a show's base layer another edge has on its disk. */
   public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
     remotes.owners.useSharesOnDisk(shareOnDisk);
   }
@@ -286,6 +287,13 @@ public final class CacheMachine implements TileSource {
   /** See {@link DiskTier#heldShares}. */
   public Map<Digest, Double> heldShares() {
     return disk.heldShares();
+  }
+
+  /** Those of them that other sites should hear of. Any thread may ask. */
+  public Map<Digest, Double> keptBaseShares() {
+    Map<Digest, Double> kept = new LinkedHashMap<>(heldShares());
+    kept.values().removeIf(share -> !remotes.owners.isOwnPartOfSite(share));
+    return kept;
   }
 
   /** See {@link DiskTier#sharpShares}. */

@@ -214,6 +214,80 @@ class ThroughOwnersTest {
     assertThat(rig.open().base(9)).isNotNull();
   }
 
+  @Test
+  void suchASiteIsAskedEvenIfItHasJustRefusedSomethingElse() {
+    letTheNeighborHave(1);
+    rig.open();
+    rig.neighbor.answers = _ -> PeerOutbox.refusal(FetchClass.BASE_DUE);
+    rig.open().hasBase(9, 0);
+    rig.pass(100);
+
+    rig.open().hasBase(50, 0);
+    rig.pass(100);
+
+    assertThat(rig.neighbor.asked).contains(new Wanted.Head(ID, 50));
+  }
+
+  @Test
+  void aSecondSuchSiteStandsInForOneWhoseRegionIsLost() {
+    CacheRig.Far far = new CacheRig.Far();
+    rig.sources.put("s3", far);
+    rig.cache.useSites(
+        new FeedingFleet(
+            new FleetEdge("s1", "s1", "r", 1e12),
+            true,
+            List.of(new FleetEdge("s2", "s2", "r", 1), new FleetEdge("s3", "s3", "far", 1))));
+    letTheNeighborHave(1);
+    rig.open();
+    rig.neighbor.dead = true;
+
+    rig.open().hasBase(9, 0);
+    rig.pass(250);
+
+    assertThat(rig.open().base(9)).isNotNull();
+    assertThat(rig.neighbor.asked).contains(new Wanted.Head(ID, 9));
+    assertThat(rig.fromOrigins()).doesNotContain(new Wanted.Head(ID, 9));
+  }
+
+  @Test
+  void behindNarrowOriginsAShowsOwnFilesComeFromSuchASiteToo() {
+    letTheNeighborHave(1);
+
+    rig.open();
+
+    assertThat(rig.fromOrigins()).isEmpty();
+  }
+
+  @Test
+  void alsoToTheFleetsOwnerOfASegment() {
+    letTheNeighborHave(1);
+
+    rig.cache.serve(
+        new PeerRequest.ForHead(ID, 9, true),
+        new Urgency(FetchClass.BASE_AHEAD, 3_000, 0, OwnerRank.FLEET.number, false),
+        _ -> {});
+    rig.pass(100);
+
+    assertThat(rig.fromOrigins()).containsExactly(new Wanted.Head(ID, 9));
+  }
+
+  @Test
+  void aRushSparesTheOriginsBeforeTheyCanTellOfIt() {
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(1e4f, 0, 0));
+    rig.cache.useSharesOnDisk((_, _) -> 1);
+    rig.pass(2_000);
+    rig.open();
+    assertThat(rig.neighbor.asked).isEmpty();
+
+    IntStream.of(10, 20, 30).forEach(segment -> rig.open().hasBase(segment, 0));
+    rig.pass(100);
+
+    assertThat(rig.fromOrigins())
+        .contains(new Wanted.Head(ID, 10))
+        .doesNotContain(new Wanted.Head(ID, 30));
+  }
+
   private void letTheNeighborHave(double share) {
     rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.bothOrigins(origin -> origin.load = new SourceLoad(1e9f, 1, 0));

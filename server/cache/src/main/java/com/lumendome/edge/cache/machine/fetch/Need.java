@@ -40,6 +40,14 @@ public record Need(long dueAtMs, boolean hasLastResort, OwnerRank rank, float pr
     return rank != OwnerRank.NONE;
   }
 
+  /**
+   * Of the show's own files, for a segment with this need. They never wait for a segment, so they
+   * may go through owners whatever the segment's rank.
+   */
+  public Need forShowFiles() {
+    return new Need(dueAtMs, hasLastResort, isRelayed() ? OwnerRank.SITE : rank, price);
+  }
+
   Need plus(Need other) {
     return new Need(
         Math.min(dueAtMs, other.dueAtMs),

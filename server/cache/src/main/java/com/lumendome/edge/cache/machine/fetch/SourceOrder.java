@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache.machine.fetch;
 
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Owners;
 import com.lumendome.edge.cache.machine.source.RefusalBackoff;
@@ -200,14 +201,22 @@ final class SourceOrder {
     if (owner.lateness.holds(nowMs) && leavesLateOwners()) {
       return true;
     }
+    // A busy site refuses what it would have to fetch, which says nothing of what it has.
     return refusals(owner).holds(nowMs)
+        && !remotes.owners.isKeeper(owner, fetch.wanted)
         && (fetch.need.hasDeadline() || !bears(Lapse.IS_BUSY, owner, nowMs));
   }
 
   private List<Owners.Hop> route() {
     if (route == null) {
-      route = remotes.owners.route(fetch.wanted);
+      route = goesStraightToHolders() ? List.of() : remotes.owners.route(fetch.wanted);
     }
     return route;
+  }
+
+  /** Only they can say whether a show exists, so a copy of its files must be worth that doubt. */
+  private boolean goesStraightToHolders() {
+    return fetch.wanted instanceof Wanted.ShowFiles
+        && (fetch.skipsCopies || !fetch.need.hasDeadline() || !remotes.areNarrow());
   }
 }

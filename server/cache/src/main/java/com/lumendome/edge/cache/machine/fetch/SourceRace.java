@@ -91,6 +91,9 @@ public final class SourceRace {
   private OwnerRank awaitedRank = OwnerRank.NONE;
   private long askedAtMs;
 
+  /** The deadline that it was told. */
+  private long toldDueAtMs;
+
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
 
@@ -148,9 +151,23 @@ public final class SourceRace {
         && (seemsDead(source) || (awaitsOwner() && !order.mayWaitFor(awaitedRank, time.nowMs())))
         && next(false) != null) {
       askNext();
+    } else if (source != null && goesByStaleDeadline(source) && mayAsk()) {
+      toldDueAtMs = fetch.need.dueAtMs();
+      asked.remove(source);
+      ask(source);
     } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
       askSecondIfCheap();
     }
+  }
+
+  /**
+   * Whether a base layer that is now due stands far back in a queue, since a more pressing viewer
+   * has joined it. A request cannot be changed, so only a second one can pass the others.
+   */
+  private boolean goesByStaleDeadline(Remote source) {
+    return isUrgent()
+        && toldDueAtMs - time.nowMs() > 2 * FetchClass.DUE_MS
+        && remotes.anyBehind(source, it -> it.load().backlogMs() > FetchClass.DUE_MS);
   }
 
   /** From afar a viewer has no time for a second try. */
@@ -330,10 +347,12 @@ public final class SourceRace {
 
   /**
    * Stores share a crowd's load, so when one is slow the others mostly are too. A viewer who waits
-   * for a base layer has no time to try them all, or every owner, before an origin.
+   * for a base layer has no time to try them all, or every owner, before an origin, unless the
+   * origins are narrow.
    */
   private @Nullable Remote nextThatIsUp() {
-    Remote other = isUrgent() && !owed.isEmpty() ? originThatIsUp() : null;
+    boolean staysWithOwners = awaitsOwner() && remotes.areNarrow();
+    Remote other = isUrgent() && !owed.isEmpty() && !staysWithOwners ? originThatIsUp() : null;
     return other != null ? other : next(false);
   }
 
@@ -387,6 +406,7 @@ public final class SourceRace {
     awaited = source;
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     askedAtMs = time.nowMs();
+    toldDueAtMs = fetch.need.dueAtMs();
     dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
     if (source != null && awaitsOwner()) {
       order.waitsForOwner(source, askedAtMs);

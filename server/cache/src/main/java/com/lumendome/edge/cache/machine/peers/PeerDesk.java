@@ -102,7 +102,7 @@ public final class PeerDesk {
       return;
     }
     ShowLoader loader = shows.loader(show);
-    loader.open(need, Waiter.nobody());
+    loader.open(need.forShowFiles(), Waiter.nobody());
     loader.segment(number, need, waiter);
   }
 

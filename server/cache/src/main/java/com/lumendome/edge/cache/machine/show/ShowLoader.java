@@ -198,7 +198,9 @@ public final class ShowLoader {
               ? lent
               : new Answer.Head(
                   tools.ports().slabs().copy(lent.index()), lent.base(), lent.stored());
-      open(fetch.need, new Waiter<>(opened -> keep(opened, fetch, number, head, fail), fail));
+      open(
+          fetch.need.forShowFiles(),
+          new Waiter<>(opened -> keep(opened, fetch, number, head, fail), fail));
     } else if (answer instanceof Failed failed) {
       fail.accept(failed);
       recheckAfter(failed);

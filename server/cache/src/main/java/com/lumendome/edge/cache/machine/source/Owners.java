@@ -50,6 +50,7 @@ public final class Owners {
   /** The shares of a site's machines are told rounded, and may not add up to one. */
   private static final double NEARLY_WHOLE = 0.9;
 
+  private static final int KEEPERS = 2;
   private static final int LAST_RESORTS = 3;
   private static final int ANY_SEGMENT = Integer.MIN_VALUE;
 
@@ -100,8 +101,8 @@ public final class Owners {
   /** Of this period, whoever is down. Each of a crowd's tiles asks for three. */
   private final Map<Lottery, OwningSite> winners = new HashMap<>();
 
-  /** Of this period: the other sites that have a whole show on disk. */
-  private final Map<Digest, List<OwningSite>> keepers = new HashMap<>();
+  /** Of this period: the other sites that have a show's whole base layer on disk. */
+  private final Map<Digest, Collection<List<OwningSite>>> keepersByRegion = new HashMap<>();
 
   /** When a crowd last wanted a segment's tiles. */
   private final Map<Long, Long> tilesWantedAtMs = new HashMap<>();
@@ -114,6 +115,8 @@ public final class Owners {
   private List<OwningSite> fleet = List.of(own);
   private List<OwningSite> region = fleet;
   private ToDoubleBiFunction<String, Digest> shareOnDisk = (_, _) -> 0;
+
+  private volatile double shareOfSite = 1;
 
   // How many viewers have come to each segment, in this period and the last.
   private Map<Long, Integer> arrivals = new HashMap<>();
@@ -143,12 +146,13 @@ public final class Owners {
                         edges.stream().map(machine).toList()))
             .toList();
     own = fleet.getFirst();
+    shareOfSite = self.mbps() / own.mbps;
     region = fleet.stream().filter(it -> it.region.equals(own.region)).toList();
     winners.clear();
-    keepers.clear();
+    keepersByRegion.clear();
   }
 
-  /** Sets how to learn what share of a show another edge has. */
+  /** Sets how to learn what share of a show's base layer another edge has. */
   public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
     this.shareOnDisk = shareOnDisk;
   }
@@ -157,6 +161,14 @@ public final class Owners {
   public boolean owns(Digest show, int segment, OwnerRank as) {
     return own.machineFor(show, segment, true) == null
         && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true)));
+  }
+
+  /**
+   * Whether so much of a show may be all that this machine keeps for its site. The lots may give
+   * one of several machines well under its due. Any thread may ask.
+   */
+  public boolean isOwnPartOfSite(double shareOfShow) {
+    return shareOfShow > shareOfSite / 2;
   }
 
   /** Whether it is another machine of this site. */
@@ -208,14 +220,20 @@ public final class Owners {
 
   /**
    * The owners between this site and the origins, the nearest first. One that is down is followed
-   * by its stand-in. Only stores and origins can say whether a show exists, so its files have none.
+   * by its stand-in. A show's own files take the way of its first base layer.
    */
   public List<Hop> route(Wanted wanted) {
     return switch (wanted) {
-      case Wanted.ShowFiles _ -> List.of();
+      case Wanted.ShowFiles files -> route(files.show(), 0, Pieces.BASE);
       case Wanted.Head head -> route(head.show(), head.segment(), Pieces.BASE);
       case Wanted.Tiles tiles -> route(tiles.show(), tiles.segment(), tiles.which().numbers()[0]);
     };
+  }
+
+  /** Whether the edge is likely to have a base layer or a show's files on its disk. */
+  public boolean isKeeper(Remote edge, Wanted wanted) {
+    return !(wanted instanceof Wanted.Tiles it && it.which().sharp())
+        && shareOnDisk.applyAsDouble(edge.name, wanted.show()) > 0;
   }
 
   /** Sites that may have a part, or reach an origin, when this one's own sources have failed. */
@@ -250,7 +268,9 @@ public final class Owners {
           .filter(site -> !isOwn(site))
           .forEach(site -> prepend(hops, site, rank, show, segment));
       if (rank == OwnerRank.FLEET && piece == Pieces.BASE) {
-        keeper(show, segmentKey).ifPresent(site -> prepend(hops, site, rank, show, segment));
+        keepers(show, segmentKey)
+            .reversed()
+            .forEach(site -> prepend(hops, site, rank, show, segment));
       }
       if (isOwn(acting)) {
         break;
@@ -260,12 +280,29 @@ public final class Owners {
     return hops;
   }
 
-  /** A site that has the base layer already is asked before the one that would fetch it. */
-  private Optional<OwningSite> keeper(Digest show, long segmentKey) {
-    List<OwningSite> all =
-        keepers.computeIfAbsent(
-            show, _ -> fleet.stream().filter(it -> !isOwn(it) && keeps(it, show)).toList());
-    return all.isEmpty() ? Optional.empty() : Optional.of(winner(all, segmentKey, false));
+  /**
+   * Sites that have the base layer already are asked before the one that would fetch it. A whole
+   * region may be lost, so each is of another, and this site's own comes first.
+   */
+  private List<OwningSite> keepers(Digest show, long segmentKey) {
+    return keepersByRegion
+        .computeIfAbsent(
+            show,
+            _ ->
+                fleet.stream()
+                    .filter(it -> !isOwn(it) && keeps(it, show))
+                    .collect(
+                        Collectors.groupingBy(
+                            OwningSite::region, LinkedHashMap::new, Collectors.toList()))
+                    .values())
+        .stream()
+        .map(group -> winner(group, segmentKey, false))
+        .sorted(
+            Comparator.comparing(OwningSite::isDown)
+                .thenComparing(it -> !it.region.equals(own.region))
+                .thenComparingDouble(it -> it.lot(segmentKey)))
+        .limit(KEEPERS)
+        .toList();
   }
 
   private boolean keeps(OwningSite site, Digest show) {
@@ -336,7 +373,7 @@ public final class Owners {
     earlierArrivals = arrivals;
     arrivals = new HashMap<>();
     winners.clear();
-    keepers.clear();
+    keepersByRegion.clear();
     for (Map<Long, Long> asked : List.of(tilesWantedAtMs, baseWantedAtMs)) {
       asked.values().removeIf(atMs -> time.nowMs() - atMs > CROWD_ELSEWHERE_MS);
     }

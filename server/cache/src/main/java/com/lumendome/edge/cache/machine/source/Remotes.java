@@ -72,6 +72,9 @@ public final class Remotes {
    */
   private static final long IDLE_AFTER_MS = 3_000;
 
+  /** The backlog at the holders if every site has asked for its share of base layers. */
+  private static final double SHARE_S = 0.2;
+
   public final Owners owners;
   public final BaseBacklog backlog;
 
@@ -134,7 +137,14 @@ public final class Remotes {
   /** Whether the holders could not feed every site by themselves, as far as is known. */
   public boolean areNarrow() {
     return wereNarrowSince(time.nowMs() - NARROW_REMEMBERED_MS)
-        || Double.isFinite(narrowBytesPerSecond());
+        || Double.isFinite(narrowBytesPerSecond())
+        || hasAskedForItsShare();
+  }
+
+  /** A lost region's viewers reach all other sites at once, before any ping can show a queue. */
+  private boolean hasAskedForItsShare() {
+    long baseBytes = holders.stream().mapToLong(it -> it.flyingBytes - it.flyingSharpBytes).sum();
+    return baseBytes > 0 && baseBytes * (sites.size() + 1.0) > SHARE_S * statedBytesPerSecond();
   }
 
   /**
