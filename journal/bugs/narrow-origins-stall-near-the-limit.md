@@ -15,7 +15,6 @@ In the model of twelve sites behind nginx at 1.5 times, 48 of 540 base layers ar
 **Causes.**
 
 - A newcomer needs the catalog and two base layers within about 2 s, which is over twice the steady rate. Without `link_mbps`, nobody orders the sites' fetches, and TCP's timers take the rest.
-- A request that waits at an origin keeps its deadline when a more pressing viewer joins it.
 - No ping shows the link behind nginx, so a site learns its rate only from packs that nginx then fetches to their end.
 
 A trace of the simulated rush shows players trying second and third sites after 1.2 s. Each of those, and each owner on the way, fetches the show's catalog too.
