@@ -38,4 +38,4 @@ With a patch that gave the sites what placement would have, nobody stalled even 
 
 **Limits.** Gossip counts sharp tiles, so a site that has only the base layers is asked only if it is an owner; the table was taken while gossip counted base layers. If no living site has the show, the origins must still carry all that the owners lack. Sharp tiles are not fetched this way, so these viewers' picture stays blurred.
 
-**Test.** `LostRegionFillTest`, and seven in `ThroughOwnersTest`.
+**Test.** `LostRegionFillTest`, and eight in `ThroughOwnersTest`.

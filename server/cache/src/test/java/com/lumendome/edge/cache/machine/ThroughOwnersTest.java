@@ -203,8 +203,18 @@ class ThroughOwnersTest {
   }
 
   @Test
+  void aShowsOwnFilesGoRoundSuchASiteIfItHangs() {
+    letTheNeighborHave(1);
+    rig.neighbor.readMs = () -> CacheRig.HUNG;
+
+    assertThat(rig.waitMs(() -> rig.cache.show(ID))).isLessThan(300);
+    assertThat(rig.neighbor.asked).contains(new Wanted.ShowFiles(ID));
+  }
+
+  @Test
   void aBaseLayerGoesRoundSuchASiteIfItHangs() {
     letTheNeighborHave(1);
+    rig.open();
     rig.neighbor.readMs = () -> CacheRig.HUNG;
 
     rig.open().hasBase(9, 0);
