@@ -6,4 +6,6 @@
 
 **Cause.** `ShowingOffice.planned` resolves the title anew for each request, and `Showings.admit` compares the ids.
 
-**Open.**
+**Fix.** A request with the name, start and lobby of a private showing repeats it if its title or id names that showing's version, old or new. A repeat also needs no room in the schedule. The operator's command is not treated so: its tries share an id, and a new command may mean the new version.
+
+**Test.** `ShowingOfficeTest#aPrivateShowingMayBeAskedForAgainAfterItsTitleHasANewVersion`.

@@ -1,6 +1,7 @@
 package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.control.LogUnavailableException;
@@ -16,6 +17,7 @@ import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.node.tickets.SaleOrder;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -140,6 +142,10 @@ public final class ShowingOffice {
           "a lobby lasts %d to %d s, not %d".formatted(LEAST_LOBBY_S, Showing.MAX_LOBBY_S, lobbyS));
     }
     Showings showings = current();
+    Optional<Showing> earlier = Optional.ofNullable(plan.name).flatMap(showings::named);
+    if (unlisted && earlier.isPresent() && repeats(plan, lobbyS, earlier.get())) {
+      return earlier.get();
+    }
     ShowEntry show =
         shows
             .apply(plan.show)
@@ -165,6 +171,18 @@ public final class ShowingOffice {
         origin,
         lobbyS,
         unlisted);
+  }
+
+  /** The title may have got a newer version since the storefront first asked. */
+  private boolean repeats(Plan plan, int lobbyS, Showing earlier) {
+    return earlier.unlisted()
+        && earlier.lobbyS() == lobbyS
+        && plan.starts != null
+        && plan.starts
+            .truncatedTo(ChronoUnit.MILLIS)
+            .equals(Instant.ofEpochMilli(earlier.startMs()))
+        && access.log().part(ShowCatalogue.KIND).named(String.valueOf(plan.show)).stream()
+            .anyMatch(version -> version.id().equals(earlier.show()));
   }
 
   /** A showing that was scheduled after the command began is not the one that it means. */

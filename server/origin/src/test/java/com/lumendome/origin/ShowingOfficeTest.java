@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.keys.Keys;
@@ -76,6 +77,26 @@ class ShowingOfficeTest {
   }
 
   @Test
+  void aPrivateShowingMayBeAskedForAgainAfterItsTitleHasANewVersion() throws IOException {
+    Instant start = Instant.now().plusSeconds(900);
+    Showing first = schedulePrivate("encore", start);
+    String newer = OriginRig.publish(rig.shows, "encore", 2);
+    Map<String, Object> unnamed = Map.of("show", "encore", "in_s", 60);
+    await()
+        .until(
+            () ->
+                rig.operator
+                    .post("origin1", ShowingOffice.PRIVATE_PATH, unnamed, Showing.class)
+                    .show()
+                    .equals(newer));
+
+    assertThat(schedulePrivate("encore", start)).isEqualTo(first);
+    assertThatThrownBy(() -> schedulePrivate(newer, start)).hasMessageContaining("already another");
+    assertThatThrownBy(() -> schedulePrivate("encore", start.plusSeconds(1)))
+        .hasMessageContaining("already another");
+  }
+
+  @Test
   void aLobbyLeavesTimeToDial() throws IOException {
     assertThatThrownBy(() -> schedule("origin1", "", 900, 4)).hasMessageContaining("5 to 7200 s");
     assertThat(schedule("origin1", "", 900, 5).lobbyS()).isEqualTo(5);
@@ -121,6 +142,11 @@ class ShowingOfficeTest {
       throws IOException {
     ShowingOffice.Plan plan = new ShowingOffice.Plan("encore", "gala", null, inS, lobbyS);
     return rig.operator.post(origin, ShowingOffice.PATH + command, plan, Showing.class);
+  }
+
+  private Showing schedulePrivate(String named, Instant start) throws IOException {
+    ShowingOffice.Plan plan = new ShowingOffice.Plan(named, "party", start, null, null);
+    return rig.operator.post("origin1", ShowingOffice.PRIVATE_PATH, plan, Showing.class);
   }
 
   private void cancel(String origin, String command) throws IOException {
