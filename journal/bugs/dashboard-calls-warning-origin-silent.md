@@ -6,4 +6,6 @@
 
 **Cause.** `StoredShows.look` makes one failing part for each show, with no bound, and `Probe.fetch` reads only the first 64 KiB of a status. About 450 such warnings are enough.
 
-**Open.**
+**Fix.** The dashboard reads up to 4 MiB. A status lists 2,000 failing parts and counts the rest, which the log and the metrics name. A first bound of 50 was dropped, since it hid which shows of an ordinary catalogue fail.
+
+**Test.** `DashboardTest#anOriginWithThousandsOfWarningsIsNotSilent` and `FailingPartsTest#aStatusCountsTheWarningsPastTwoThousand`.

@@ -6,4 +6,8 @@
 
 **Cause.** `LastMinute.update` dates all that a site has added since its previous answer at the time of the next, however long the gap. By the code, a partition between the dashboard and a site does the same.
 
-**Open.**
+**Fix.** What an answer adds is dated at most 10 s after the answer before.
+
+**Cost.** Sums have no times, so stalls at the very end of a gap of over 70 s are left out too, as are those from before the dashboard started.
+
+**Test.** `LastMinuteTest#whatALongSilenceHasAddedIsNotTakenForNew`.

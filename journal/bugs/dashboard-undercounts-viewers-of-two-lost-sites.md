@@ -6,4 +6,6 @@
 
 **Cause.** `FleetState.follow` caps a neighbor's count at what one site has lost, and `takeovers` keeps the larger of two losses, not their sum.
 
-**Open.**
+**Fix.** A site's figure is the arrivals during any of the failovers, each counted once, up to the sum of what the lost sites can have sent it. A plain sum would count an arrival for each loss that it overlaps.
+
+**Test.** `FleetStateTest#aSiteBetweenTwoThatAreLostCountsTheViewersOfBothOnce`.

@@ -16,6 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the dashboard remembers of the cluster. It is handed readings and the time. Thread-safe. */
@@ -54,7 +56,14 @@ final class FleetState {
    * @param takenIn how far each count has risen in the failover, after which it stands
    */
   private record Loss(
-      long atMs, int viewers, Map<String, Long> rescuesBefore, Map<String, Integer> takenIn) {}
+      long atMs,
+      int viewers,
+      Map<String, Long> rescuesBefore,
+      Map<String, Integer> takenIn,
+      Map<String, Arrivals> arrivals) {}
+
+  /** A site's count of rescues before and after a failover. */
+  private record Arrivals(long from, long to) {}
 
   FleetState(ClusterFile cluster) {
     this.cluster = cluster;
@@ -179,7 +188,7 @@ final class FleetState {
           .answerAt(Math.min(nowMs - NOTICE_MS, node(site).history.answeredMs()))
           .ifPresent(then -> before.put(id, then.rescues()));
     }
-    return new Loss(nowMs, viewers, before, new HashMap<>());
+    return new Loss(nowMs, viewers, before, new HashMap<>(), new HashMap<>());
   }
 
   /** A site counts a viewer each time that it comes, so the counts can pass what was lost. */
@@ -188,6 +197,7 @@ final class FleetState {
         (id, before) -> {
           Figures now = nodes.containsKey(id) ? node(id).reading().figures() : null;
           if (now != null && now.rescues() > before && nowMs - loss.atMs <= FAILOVER_MS) {
+            loss.arrivals.put(id, new Arrivals(before, now.rescues()));
             int known = loss.takenIn.getOrDefault(id, 0);
             int missing = loss.viewers - loss.takenIn.values().stream().mapToInt(n -> n).sum();
             int count =
@@ -224,7 +234,7 @@ final class FleetState {
     return viewers;
   }
 
-  /** For each site, the lost neighbor since whose loss it has taken in most. */
+  /** For each site, all that it has taken in, and the neighbor since whose loss most have come. */
   private Map<String, Takeover> takeovers() {
     Map<String, Takeover> takeovers = new HashMap<>();
     losses.forEach(
@@ -235,7 +245,20 @@ final class FleetState {
                         neighbor,
                         new Takeover(lost, count),
                         (a, b) -> a.viewers() >= b.viewers() ? a : b)));
+    takeovers.replaceAll((site, most) -> new Takeover(most.from(), takenInBy(site)));
     return takeovers;
+  }
+
+  /** Failovers that overlap have seen the same arrivals, which count once. */
+  private int takenInBy(String site) {
+    int claimed = losses.values().stream().mapToInt(it -> it.takenIn.getOrDefault(site, 0)).sum();
+    return (int)
+        losses.values().stream()
+            .flatMap(loss -> Stream.ofNullable(loss.arrivals.get(site)))
+            .flatMapToLong(arrivals -> LongStream.range(arrivals.from(), arrivals.to()))
+            .distinct()
+            .limit(claimed)
+            .count();
   }
 
   private int viewers(String site) {

@@ -29,7 +29,7 @@ final class Probe {
   /** A node and the dashboard each take up a new credential within a few seconds. */
   private static final int MOST_REFUSED = 10;
 
-  private static final int MAX_STATUS_BYTES = 1 << 16;
+  private static final int MAX_STATUS_BYTES = 4 << 20;
 
   private final AtomicBoolean asking = new AtomicBoolean();
   private @Nullable Reading last;

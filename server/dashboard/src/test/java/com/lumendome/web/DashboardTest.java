@@ -111,6 +111,19 @@ class DashboardTest {
   }
 
   @Test
+  void anOriginWithThousandsOfWarningsIsNotSilent() throws Exception {
+    try (Node origin = new Node(file, "origin1", Role.ORIGIN)) {
+      for (int show = 0; show < 2_000; show++) {
+        origin.parts().isSilent("show " + "%064d".formatted(show), "its bucket does not answer");
+      }
+      origin.start();
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> fleet().at("/backends/0/warnings").size() == 2_000);
+    }
+  }
+
+  @Test
   void viewersThatAreOnlyTryingASiteAreNotCounted() {
     ObjectNode status =
         Json.MAPPER.createObjectNode().put("viewers", 24).put("trying", 20).put("draining", false);

@@ -109,6 +109,17 @@ class FleetStateTest {
   }
 
   @Test
+  void aSiteBetweenTwoThatAreLostCountsTheViewersOfBothOnce() {
+    play(0, "s1", rescuer(3, 0));
+    play(0, "s3", rescuer(4, 0));
+    play(5_000, "s2", rescuer(10, 0));
+    play(0, "s1", SILENT);
+    play(500, "s3", SILENT);
+    play(1_000, "s2", rescuer(16, 6));
+    assertThat(site(1).takeover()).isEqualTo(new Takeover("s3", 6));
+  }
+
+  @Test
   void viewersThatWentHomeAndAreDrainedAreNotTakenInTwice() {
     play(0, "s1", rescuer(35, 0));
     play(5_000, "s2", rescuer(35, 0));

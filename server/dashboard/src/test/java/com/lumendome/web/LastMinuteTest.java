@@ -17,6 +17,16 @@ class LastMinuteTest {
     assertThat(site.total().stalls()).isEqualTo(2);
   }
 
+  @Test
+  void whatALongSilenceHasAddedIsNotTakenForNew() {
+    LastMinute site = new LastMinute();
+    site.update(stalls(0), false, 0);
+    site.update(stalls(1), false, 90_000);
+    assertThat(site.total().stalls()).isZero();
+    site.update(stalls(3), false, 90_500);
+    assertThat(site.total().stalls()).isEqualTo(2);
+  }
+
   private static ExperienceSums stalls(long count) {
     return new ExperienceSums(0, 0, 0, count, 0, 0, 0, 0, 0);
   }

@@ -34,6 +34,9 @@ public final class FailingParts {
   /** None of them is silent for this long meanwhile. */
   private static final long LASTING_SILENCE_US = 20_000_000;
 
+  /** Each show of a failing bucket is a part, and the dashboard reads a status of up to 4 MiB. */
+  private static final int MAX_WARNINGS = 2_000;
+
   private record Failure(String text, boolean stopsNode) {}
 
   private final MeterRegistry metrics;
@@ -92,7 +95,12 @@ public final class FailingParts {
   }
 
   List<String> warnings() {
-    return texts(false).toList();
+    List<String> all = texts(false).toList();
+    if (all.size() <= MAX_WARNINGS) {
+      return all;
+    }
+    String rest = (all.size() - MAX_WARNINGS) + " more parts fail, which its log and metrics name";
+    return Stream.concat(all.stream().limit(MAX_WARNINGS), Stream.of(rest)).toList();
   }
 
   private Stream<String> texts(boolean stopsNode) {

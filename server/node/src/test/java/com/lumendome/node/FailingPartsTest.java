@@ -14,6 +14,14 @@ class FailingPartsTest {
       new FailingParts(new SimpleMeterRegistry(), () -> nowUs, logged::add);
 
   @Test
+  void aStatusCountsTheWarningsPastTwoThousand() {
+    for (int show = 0; show < 2_950; show++) {
+      parts.fails("the show " + show, "status 503");
+    }
+    assertThat(parts.warnings()).hasSize(2_001).last().asString().startsWith("950 more parts fail");
+  }
+
+  @Test
   void aPeerThatMayBeStartingTooIsInTheStatusAtOnceAndInTheLogOnlyLater() {
     parts.isSilent("traces2", "no answer");
     assertThat(parts.warnings()).hasSize(1);
