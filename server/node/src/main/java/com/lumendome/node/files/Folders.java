@@ -11,11 +11,15 @@ import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.commons.io.file.PathUtils;
 
 /** Makes and removes whole folders. */
 public final class Folders {
+  /** What a look at a shared folder leaves in it. */
+  private static final Set<String> OF_FILE_BROWSERS =
+      Set.of(".DS_Store", "._.DS_Store", "desktop.ini", "Thumbs.db");
+
   private Folders() {}
 
   /** Makes the folder, unless it is there and empty. Anything else at that path is refused. */
@@ -23,8 +27,10 @@ public final class Folders {
     if (Files.exists(folder) && !Files.isDirectory(folder)) {
       throw new BadInputException(folder + " is not a folder");
     }
-    if (!PathUtils.isEmptyDirectory(Files.createDirectories(folder))) {
-      throw new BadInputException(folder + " is not empty; choose a new folder");
+    try (Stream<Path> files = Files.list(Files.createDirectories(folder))) {
+      if (!files.allMatch(file -> OF_FILE_BROWSERS.contains(String.valueOf(file.getFileName())))) {
+        throw new BadInputException(folder + " is not empty; choose a new folder");
+      }
     }
     return folder;
   }

@@ -116,7 +116,8 @@ record DeleteLog(Path folder) {
     if (Files.notExists(folder)) {
       return all;
     }
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "[0-9a-f]*")) {
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(folder, "[0-9a-f]".repeat(2 * Digest.BYTES))) {
       for (Path file : files) {
         byte[] bytes = Files.readAllBytes(file);
         if (!file.endsWith(Digest.of(bytes).toString())) {

@@ -97,6 +97,19 @@ class BackupTest {
     assertThatThrownBy(log::finished).hasMessageContaining("is damaged");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"desktop.ini", ".DS_Store"})
+  void aFileBrowsersOwnFileIsNoDamage(String name) throws IOException {
+    Files.writeString(folder.resolve(name), "icons");
+
+    write((_, after) -> page(after));
+    DeleteLog log = new DeleteLog(folder);
+    log.add(List.of(BOB));
+
+    assertThat(Backup.open(folder).deletes()).contains(BOB);
+    assertThat(log.finished()).containsExactly(BOB);
+  }
+
   private synchronized List<Entry> page(byte[] after) {
     return ledger.page(after, 1, true);
   }
