@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
@@ -28,6 +29,7 @@ public final class Deletes {
   private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
   private final Set<String> namelessBans = new HashSet<>();
+  private final Map<Long, List<LeftOutOfMaps>> leftOut = new HashMap<>();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
   private int count;
@@ -45,6 +47,8 @@ public final class Deletes {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
       history.learn(tombstone);
       if (KnownGroups.isNote(tombstone)) {
+        LeftOutOfMaps.in(tombstone)
+            .ifPresent(it -> leftOut.computeIfAbsent(it.stream(), _ -> new ArrayList<>()).add(it));
         DiskClaim.in(tombstone)
             .ifPresent(
                 claim ->
@@ -106,6 +110,13 @@ public final class Deletes {
 
   public DiskClaim claimOn(String store) {
     return claims.getOrDefault(store, new DiskClaim(store, 0, DiskClaim.NOBODY));
+  }
+
+  /** What the name of the viewer at this position must start with, to be in a crowd map. */
+  public Stream<String> mapPrefixes(long stream, long number) {
+    return leftOut.getOrDefault(stream, List.of()).stream()
+        .filter(it -> number <= it.through())
+        .map(LeftOutOfMaps::prefix);
   }
 
   public Set<Digest> wholeShows() {

@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.LeftOutOfMaps;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -35,6 +36,7 @@ public final class Ledger {
 
   private final Storage storage;
   private final long ownStream;
+  private final String mapViewerPrefix;
   private final WindowIndex index;
   private final SortedMap<Long, Long> heads = new TreeMap<>();
   private final Eraser eraser;
@@ -58,7 +60,8 @@ public final class Ledger {
     this.storage = storage;
     this.ownStream = ownStream;
     this.held = new HeldEntries(storage);
-    this.index = new WindowIndex(held, mapViewerPrefix, show -> deletes.generation(show));
+    this.index = new WindowIndex(held, mapViewerPrefix, () -> deletes);
+    this.mapViewerPrefix = mapViewerPrefix;
     this.eraser = new Eraser(storage, held, index, new PurgeNotes(storage));
     reload();
   }
@@ -113,6 +116,9 @@ public final class Ledger {
     if (value != null && !isDoomed(entry, Position.read(value))) {
       return Position.read(value);
     }
+    if (entry instanceof Chunk && !entry.viewer().startsWith(mapViewerPrefix)) {
+      noteLeftOut(ownStream, Long.MAX_VALUE);
+    }
     Position position = new Position(ownStream, head(ownStream) + 1);
     write(position, keyed);
     return position;
@@ -139,6 +145,16 @@ public final class Ledger {
     }
     Tombstone expiry = entry instanceof Chunk ? expiryOf(position) : null;
     write(position, Keyed.of(expiry == null ? entry : expiry));
+  }
+
+  /**
+   * Notes this store's setting for a stream's chunks up to a number, unless a note says as much.
+   */
+  public void noteLeftOut(long stream, long through) {
+    if (!mapViewerPrefix.isEmpty()
+        && deletes.mapPrefixes(stream, through).noneMatch(it -> it.startsWith(mapViewerPrefix))) {
+      add(new LeftOutOfMaps(stream, through, mapViewerPrefix).note());
+    }
   }
 
   public boolean holds(Entry entry) {
@@ -422,7 +438,7 @@ public final class Ledger {
     Slot slot = held.slots().ofOrNew(key, changes);
     slot.highestChunk = Math.max(slot.highestChunk, slot.chunkNumberOf(key));
     changes.add(new Change(slot.chunkRow(key), value));
-    index.add(slot, key, Objects.requireNonNull(chunk.decoded()), changes);
+    index.add(slot, key, position, Objects.requireNonNull(chunk.decoded()), changes);
     return slot.reference(key);
   }
 

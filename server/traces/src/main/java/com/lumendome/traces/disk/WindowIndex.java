@@ -4,6 +4,7 @@ import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.traces.Deletes;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
@@ -18,7 +19,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.function.ToIntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +51,10 @@ public final class WindowIndex {
   private final Storage storage;
   private final HeldEntries held;
   private final String viewerPrefix;
-  private final ToIntFunction<Digest> generations;
+  private final Supplier<Deletes> deletes;
 
-  WindowIndex(HeldEntries held, String viewerPrefix, ToIntFunction<Digest> generations) {
-    this.generations = generations;
+  WindowIndex(HeldEntries held, String viewerPrefix, Supplier<Deletes> deletes) {
+    this.deletes = deletes;
     this.storage = held.storage();
     this.held = held;
     this.viewerPrefix = viewerPrefix;
@@ -84,8 +85,9 @@ public final class WindowIndex {
     return sample;
   }
 
-  void add(Slot slot, byte[] chunkKey, TraceChunk decoded, List<Change> changes) {
-    if (!Layout.viewer(chunkKey).startsWith(viewerPrefix)) {
+  void add(
+      Slot slot, byte[] chunkKey, Position position, TraceChunk decoded, List<Change> changes) {
+    if (!feedsMaps(Layout.viewer(chunkKey), position)) {
       return;
     }
     var timesMs = decoded.samples().stream().mapToInt(s -> s.mediaMs()).summaryStatistics();
@@ -133,6 +135,14 @@ public final class WindowIndex {
     for (int window : windowsOf(TraceChunk.decode(chunk.bytes()))) {
       changes.add(new Change(Layout.join(looseRows(chunk.show(), window), end), null));
     }
+  }
+
+  private boolean feedsMaps(String viewer, Position position) {
+    return viewer.startsWith(viewerPrefix)
+        && deletes
+            .get()
+            .mapPrefixes(position.stream(), position.number())
+            .allMatch(viewer::startsWith);
   }
 
   /** Each of the slot's stretch rows, with the windows that the other chunks touch. */
@@ -241,9 +251,12 @@ public final class WindowIndex {
     List<Entry.Chunk> chunks = new ArrayList<>();
     for (byte[] id : chunkIds) {
       byte[] key =
-          Layout.inGeneration(Layout.join(viewing, id), generations.applyAsInt(window.show()));
+          Layout.inGeneration(Layout.join(viewing, id), deletes.get().generation(window.show()));
       byte[] value = Objects.requireNonNull(held.get(key), "a chunk and its index go together");
-      chunks.add((Entry.Chunk) Layout.entry(key, value));
+      // The note of an old stream may have arrived after its chunks.
+      if (feedsMaps(Layout.viewer(key), Position.read(value))) {
+        chunks.add((Entry.Chunk) Layout.entry(key, value));
+      }
     }
     return chunks;
   }

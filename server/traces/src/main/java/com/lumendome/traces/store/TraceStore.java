@@ -37,6 +37,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,6 +82,10 @@ public final class TraceStore implements PeerMachine {
   private final PendingWrites pending;
   private final Purge purge;
   private final ChunkAges ages;
+
+  /** The heads at the start, until they have their notes. Earlier releases wrote none. */
+  private Map<Long, Long> unnotedHeads;
+
   private ClockReading clock = ClockReading.NONE;
   private long agesDueUs = Long.MIN_VALUE;
   private long commit;
@@ -122,6 +127,7 @@ public final class TraceStore implements PeerMachine {
     this.pending = new PendingWrites(ledger, peers);
     this.purge = new Purge(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
+    unnotedHeads = new TreeMap<>(ledger.heads());
     hasRoom = storage.hasRoom();
     readiness.seekVoucher();
   }
@@ -191,6 +197,10 @@ public final class TraceStore implements PeerMachine {
           && !enrolment.done()
           && exchange.unjoinedGroup().isEmpty()) {
         enrolment.advance(storage::makeRoomToErase);
+      }
+      if (hasRoom && enrolment.stands()) {
+        unnotedHeads.forEach(ledger::noteLeftOut);
+        unnotedHeads = Map.of();
       }
       purge.tick(nowUs);
       squeezesIn = lacksLittle() && storage.makeRoomToErase();

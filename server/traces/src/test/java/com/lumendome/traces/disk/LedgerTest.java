@@ -4,7 +4,6 @@ import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -19,17 +18,37 @@ class LedgerTest {
   private final Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
 
   @Test
-  @KnownBug(journal = "new-disk-puts-left-out-chunks-in-maps", failsWith = "left out before")
   void aChunkThatWasLeftOutOfCrowdMapsStaysOutOnANewDisk() {
     Ledger first = new Ledger(new MemoryStorage(), 1, "agreed-");
-    Position position = first.add(Chunks.of("ann", 0));
+    first.add(Chunks.of("ann", 0));
     Ledger replacement = new Ledger(new MemoryStorage(), 2, "");
 
-    replacement.copy(position, first.read(1, 0, 1, 1 << 20).getFirst());
+    copyStream(1, first, replacement);
 
+    assertThat(replacement.holds(Chunks.of("ann", 0))).isTrue();
     assertThat(replacement.index().sample(new MapWindow(Chunks.SHOW, 0), 48, 1 << 20))
         .as("left out before")
         .isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatIsNotedOnlyAtALaterStartButNotItsViewersNextChunk() {
+    MemoryStorage disk = new MemoryStorage();
+    new Ledger(disk, 7, "").add(Chunks.of("ann", 0));
+    Ledger restarted = new Ledger(disk, 8, "agreed-");
+    restarted.noteLeftOut(7, restarted.head(7));
+
+    copyStream(7, restarted, ledger);
+    copyStream(8, restarted, ledger);
+    ledger.add(Chunks.of("ann", 1));
+
+    assertThat(Chunks.ids(ledger.index().sample(new MapWindow(SHOW, 0), 48, 1 << 20)))
+        .containsExactly(Chunks.id(Chunks.of("ann", 1)));
+  }
+
+  private static void copyStream(long stream, Ledger from, Ledger to) {
+    from.read(stream, 0, 10, 1 << 20)
+        .forEach(entry -> to.copy(new Position(stream, to.head(stream) + 1), entry));
   }
 
   @Test
