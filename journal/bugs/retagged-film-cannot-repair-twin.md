@@ -6,4 +6,10 @@
 
 **Cause.** `ShowCatalogue.filmToKeep` leaves the H.264 show its old film, since it has a twin. Before the encode, `Publication.requireH264Stays` compares that with the new file's digest, so the two never match.
 
-**Open.**
+**Fix.** A show that keeps its old film notes the new digest in a file `made-from`. An AV1 publish of that digest goes by the old one, before the encode and after it. The file `film` keeps its form, since origins of 0.6.0 would take a longer one for damaged.
+
+**Not chosen.** Refusing only after the encode, when the id is known: a wrong command would cost hours. Moving both twins to the new digest: that is two commits, between which they are unpaired.
+
+**Cost.** The retagged file must be published in H.264 first, as the refusal says. Version 0.6.0 repaired at once, and unpaired the twins.
+
+**Test.** `TwinsIT.aRetaggedFileRepairsTheTwin`.

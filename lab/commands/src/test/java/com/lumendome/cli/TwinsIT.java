@@ -1,9 +1,9 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.InProcessCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
@@ -19,7 +19,6 @@ import com.lumendome.origin.Publisher;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
-import com.lumendome.store.Minio;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,15 +33,14 @@ import org.junit.jupiter.api.io.TempDir;
 class TwinsIT {
   private static final Duration WAIT = Duration.ofSeconds(60);
 
+  private static final String PLAIN_FILM = "-f lavfi -i color=s=192x96:r=2:d=1 film.mp4";
+
   @TempDir Path folder;
 
   @Test
   void noPublishTakesH264FromATitleUnasked() throws Exception {
-    assumeTrue(Minio.isInstalled("ffmpeg"), "ffmpeg is not on the PATH; .ci/run installs it");
     InProcess.init(folder);
-    String make = "ffmpeg -v error -f lavfi -i color=s=192x96:r=2:d=1 film.mp4";
-    assertThat(new ProcessBuilder(make.split(" ", -1)).directory(folder.toFile()).start().waitFor())
-        .isZero();
+    ffmpeg(PLAIN_FILM);
     Path plain = filmFile(publish(0));
     // As version 0.5.0 stored it.
     Files.delete(plain);
@@ -61,6 +59,60 @@ class TwinsIT {
   }
 
   @Test
+  void aRetaggedFileRepairsTheTwin() throws Exception {
+    InProcess.init(folder);
+    ffmpeg(PLAIN_FILM);
+    Path plain = filmFile(publish(0));
+    Path twin = filmFile(publish(0, "--codec=av1"));
+    Files.delete(twin.resolveSibling("0/5.pack"));
+    Files.move(folder.resolve("film.mp4"), folder.resolve("first.mp4"));
+    ffmpeg("-i first.mp4 -c copy -metadata title=Encore film.mp4");
+
+    assertThat(filmFile(publish(0))).isEqualTo(plain);
+    publish(0, "--codec=av1");
+
+    assertThat(twin.resolveSibling("0/5.pack")).exists();
+    assertThat(twin).hasContent(Files.readString(plain).replace("H264", "AV1"));
+  }
+
+  @Test
+  void aTwinThatIsCopiedInFirstWaitsForH264() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      club.lumen(0, "publish", "encore", "--seconds=1");
+      Path plain = showFolder(publish(0));
+      Path twin = showFolder(publish(0, "--codec=av1"));
+      Path aside = Files.move(plain, folder.resolve("aside"));
+      Path twinAside = Files.move(twin, folder.resolve("twin-aside"));
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+      soon(this::sell);
+
+      Files.move(twinAside, twin);
+
+      soon(() -> assertThat(club.lumen(0, "shows")).contains("waits for its twin"));
+      assertThat(soldClaims()).doesNotContain(twin.getFileName().toString());
+      Files.move(aside, plain);
+      soon(
+          () ->
+              assertThat(soldClaims())
+                  .contains(plain.getFileName().toString(), twin.getFileName().toString()));
+    }
+  }
+
+  @Test
+  void oneThatWasPublishedToStandAloneDoesNot() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      club.lumen(0, "publish", "encore", "--seconds=1");
+      Path alone = showFolder(publish(0, "--codec=av1", "--av1-only"));
+
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+
+      soon(() -> assertThat(soldClaims()).contains(alone.getFileName().toString()));
+    }
+  }
+
+  @Test
   void aSiteFallsBackFromATwinThatWasLostAfterTheSale() throws Exception {
     InProcess.init(folder);
     Path file = folder.resolve("cluster.yaml");
@@ -73,11 +125,8 @@ class TwinsIT {
       ClusterFile cluster = origin.cluster();
       passOffAs(VideoCodec.H264, cluster);
       String twin = passOffAs(VideoCodec.AV1, cluster);
-      String ticket =
-          InProcess.lumen(file, 0, "ticket", "encore", "ann").replaceAll("(?s).*\\s", "");
-      assertThat(Base64.getUrlDecoder().decode(ticket.split("\\.", -1)[1]))
-          .asString(UTF_8)
-          .contains(twin);
+      String ticket = sell();
+      assertThat(claims(ticket)).contains(twin);
       Folders.delete(cluster.settings().shows().resolve(twin));
       String site = "ws://127.0.0.1:" + cluster.site("s1").viewerListen().resolve().getPort();
 
@@ -119,7 +168,28 @@ class TwinsIT {
         folder.resolve("cluster.yaml"), status, "publish", words.toArray(String[]::new));
   }
 
+  private String sell() {
+    return InProcess.lumen(folder.resolve("cluster.yaml"), 0, "ticket", "encore", "ann")
+        .replaceAll("(?s).*\\s", "");
+  }
+
+  private String soldClaims() {
+    return claims(sell());
+  }
+
+  private static String claims(String ticket) {
+    return new String(Base64.getUrlDecoder().decode(ticket.split("\\.", -1)[1]), UTF_8);
+  }
+
+  private void ffmpeg(String options) throws IOException, InterruptedException {
+    TinyFilms.make(folder, options);
+  }
+
+  private Path showFolder(String said) {
+    return folder.resolve("shows", said.lines().toList().getLast());
+  }
+
   private Path filmFile(String said) {
-    return folder.resolve("shows", said.lines().toList().getLast(), "film");
+    return showFolder(said).resolve("film");
   }
 }

@@ -1,6 +1,7 @@
 package com.lumendome.cli;
 
 import static com.lumendome.cli.InProcessCluster.soon;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.viewings.ViewingRecord;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +83,30 @@ class WholeFilmTest {
     assertThat(listing(h264).sellable()).isTrue();
     club.lumen(0, "showing cancel", "gala");
     club.lumen(0, "unpublish", h264);
+  }
+
+  @Test
+  void soItDoesWhileTheStorageIsDown() throws IOException {
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    club.lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=500");
+    Path shows = club.cluster().settings().shows();
+    Files.move(shows, folder.resolve("away"));
+    Files.createSymbolicLink(shows, folder.resolve("not-mounted"));
+
+    assertThat(club.lumen(2, "unpublish", h264)).contains("gala");
+    assertThat(listing(h264).sellable()).isTrue();
+  }
+
+  @Test
+  void aSaleByAnH264IdIsNotForAnotherEncodingOfItsFilm() throws IOException {
+    store(3, VideoCodec.H264);
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+
+    String ticket = club.lumen(0, "ticket", h264, "ann").replaceAll("(?s).*\\s", "");
+
+    assertThat(Base64.getUrlDecoder().decode(ticket.split("\\.", -1)[1]))
+        .asString(UTF_8)
+        .contains(h264);
   }
 
   @Test

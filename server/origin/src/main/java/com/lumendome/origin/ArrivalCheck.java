@@ -1,7 +1,6 @@
 package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,8 +14,10 @@ import java.util.List;
  * Whether a tool has finished copying a show in. To read every index would take too long, so sizes
  * are compared only where a copy breaks off: in the newest files, and in those that a full disk has
  * left empty.
+ *
+ * @param levels how many count, from the base layer up
  */
-record ArrivalCheck(ShowFolder show, int segments) {
+record ArrivalCheck(ShowFolder show, int segments, int levels) {
   /** More than the files that a copying tool writes at once. */
   private static final int NEWEST = 64;
 
@@ -28,7 +29,7 @@ record ArrivalCheck(ShowFolder show, int segments) {
       // From the end, which is likely to come last.
       for (int segment = segments - 1; segment >= 0; segment--) {
         long atMs = Long.MIN_VALUE;
-        for (String name : StoredCopy.filesOf(segment)) {
+        for (String name : StoredCopy.filesOf(segment).subList(0, 1 + levels)) {
           BasicFileAttributes file =
               Files.readAttributes(show.path().resolve(name), BasicFileAttributes.class);
           if (file.size() == 0 && isShort(segment)) {
@@ -58,7 +59,7 @@ record ArrivalCheck(ShowFolder show, int segments) {
     } catch (BadInputException damaged) {
       return Files.size(show.index(segment)) < SegmentIndex.BYTES;
     }
-    for (int level = 0; level < Grid.LEVELS; level++) {
+    for (int level = 0; level < levels; level++) {
       if (Files.size(show.pack(segment, level)) < index.packBytes(level)) {
         return true;
       }

@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.files.AtomicFiles;
@@ -118,7 +119,12 @@ public record FolderStorage(Path path) implements ShowStorage {
 
   @Override
   public boolean hasEveryFile(String folder, int segments) throws IOException {
-    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments).passes();
+    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments, Grid.LEVELS).passes();
+  }
+
+  @Override
+  public boolean hasEveryBaseLayer(String folder, int segments) throws IOException {
+    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments, 1).passes();
   }
 
   /** No tool can copy the time of a file's last change, and a mount keeps it. */

@@ -100,9 +100,9 @@ public final class OriginServer {
     this.storage = storage;
     this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
-    Path ownFolder = node.cluster().settings().data().resolve(node.id());
     stored =
-        new StoredShows(storage, ownFolder, threads, access.log(), access::informed, node.parts());
+        new StoredShows(
+            storage, ownFolder(node), threads, access.log(), access::informed, node.parts());
     Unpublisher unpublisher = node.own(new Unpublisher(storage, threads, stored, node.parts()));
     access.reportWorkLeftWith(unpublisher::workLeft);
     watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
@@ -122,7 +122,12 @@ public final class OriginServer {
   }
 
   public static void install(Node node, ShowStorage storage) {
+    WholeCopies.noteAnyUpgrade(ownFolder(node));
     install(node, storage, NodeAccess.install(node));
+  }
+
+  private static Path ownFolder(Node node) {
+    return node.cluster().settings().data().resolve(node.id());
   }
 
   static void install(Node node, ShowStorage storage, NodeAccess access) {

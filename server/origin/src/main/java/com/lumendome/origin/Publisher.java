@@ -111,7 +111,26 @@ public final class Publisher {
     if (!Files.isWritable(shows.path())) {
       throw new BadInputException("this user may not write to " + shows.path());
     }
-    Job job = new Job(maker, maker.recipe(), progress);
+    return locked(new Job(maker, maker.recipe(), progress)::run);
+  }
+
+  /** For after the film's {@link #publish}. The show may lie in any storage. */
+  public void mend(EarlierEncoding show, ShowMaker maker, IntConsumer progress) throws IOException {
+    ShowFolder work = new ShowFolder(shows.path().resolve(".mending"));
+    locked(
+        () -> {
+          Folders.delete(work.path());
+          try {
+            Files.createDirectory(work.path());
+            show.mend(maker, new ShowDraft(shows.path(), work, Set.of(), progress), notes);
+            return show;
+          } finally {
+            Folders.delete(work.path());
+          }
+        });
+  }
+
+  private <T> T locked(StorageThreads.Work<T> job) throws IOException {
     // A file lock holds off other processes only.
     synchronized (Publisher.class) {
       try (FileChannel lockFile = openLock()) {
@@ -119,7 +138,7 @@ public final class Publisher {
           notes.accept("waiting for another publish in " + shows.path());
           lockFile.lock();
         }
-        return job.run();
+        return job.call();
       }
     }
   }
@@ -191,9 +210,9 @@ public final class Publisher {
       }
     }
 
-    private void writeFilm(ShowFolder folder, Manifest show) throws IOException {
+    private void writeFilm(StoredCopy copy, Manifest show) throws IOException {
       for (FilmCoding made : maker.film().stream().toList()) {
-        AtomicFiles.write(folder.film(), order.filmOf(shows, show, made).text().getBytes(UTF_8));
+        order.filmOf(shows, show, made).writeTo(copy);
       }
     }
 
@@ -203,7 +222,7 @@ public final class Publisher {
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
       int segments = maker.write(ShowDraft.resumed(shows.path(), draft, 0, progress));
       Catalog catalog = maker.catalog(draft, segments);
-      writeFilm(draft, catalog.manifest());
+      writeFilm(new StoredCopy(shows, Drafts.CURRENT), catalog.manifest());
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
@@ -261,7 +280,7 @@ public final class Publisher {
       } finally {
         Folders.delete(mended.path());
       }
-      writeFilm(show, catalog.manifest());
+      writeFilm(copy, catalog.manifest());
       redate(copy, order.nextDate(shows, catalog.manifest()));
       return Files.exists(show.manifest());
     }

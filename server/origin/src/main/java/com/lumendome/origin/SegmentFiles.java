@@ -96,11 +96,20 @@ public record SegmentFiles(ShowFolder show, int segment) {
 
   /** Whether every byte can be read, and is the one that {@code indexDigest} vouches for. */
   public boolean isIntact(Digest indexDigest) {
-    try {
-      SegmentIndex index = show.readIndex(segment);
+    return isIntact(name -> Files.newInputStream(show.segment(segment).resolve(name)), indexDigest);
+  }
+
+  /** Opens a segment's files by their names. */
+  interface Opener {
+    InputStream open(String name) throws IOException;
+  }
+
+  static boolean isIntact(Opener files, Digest indexDigest) {
+    try (InputStream indexFile = files.open("index")) {
+      SegmentIndex index = SegmentIndex.decode(ByteBuffer.wrap(indexFile.readAllBytes()));
       boolean intact = index.digest().equals(indexDigest);
       for (int level = 0; intact && level < LEVELS; level++) {
-        try (InputStream pack = Files.newInputStream(show.pack(segment, level))) {
+        try (InputStream pack = files.open(level + ".pack")) {
           for (int tile = 0; tile < TILES; tile++) {
             intact &=
                 Digest.of(pack.readNBytes(index.size(tile, level)))

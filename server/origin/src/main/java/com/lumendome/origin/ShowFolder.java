@@ -23,10 +23,6 @@ public record ShowFolder(Path path) {
     return path.resolve(StoredCopy.DATE_FILE);
   }
 
-  Path film() {
-    return path.resolve(StoredCopy.FILM_FILE);
-  }
-
   /** See {@link ShowMaker#recipe}. */
   Path recipe() {
     return path.resolve("recipe");

@@ -137,7 +137,14 @@ final class ShowList {
       ShowEntry show = stored.catalogue().listing(StoredCopy.idOf(folder));
       Reading reading = stored.reading(folder).orElse(null);
       boolean heldBack = show.unpublished() && stored.holdsOneOf(folder, show.copies());
-      if (reading == null || (reading.whole() != null && show.sellable())) {
+      if (reading == null) {
+        continue;
+      }
+      boolean waits = stored.waitsForH264(reading);
+      String damage = waits ? UnfinishedShow.WAITS_FOR_H264 : reading.damage();
+      if (reading.whole() != null
+          && show.sellable()
+          && !UnfinishedShow.BEING_CHECKED.equals(damage)) {
         continue;
       }
       StoredCopy copy = new StoredCopy(storage, folder);
@@ -145,8 +152,7 @@ final class ShowList {
         String title = reading.title().isEmpty() ? show.title() : reading.title();
         Instant date = reading.failed() ? null : dateOf(folder).orElse(null);
         boolean whole = reading.whole() != null;
-        unfinished.add(
-            new UnfinishedShow(show.id(), title, folder, date, reading.damage(), whole, heldBack));
+        unfinished.add(new UnfinishedShow(show.id(), title, folder, date, damage, whole, heldBack));
       }
     }
     return unfinished;

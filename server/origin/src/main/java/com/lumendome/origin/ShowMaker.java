@@ -21,6 +21,11 @@ public interface ShowMaker {
     return Optional.empty();
   }
 
+  /** The maker of the bytes that the last release gave for the same arguments. */
+  default ShowMaker asEarlierRelease() throws IOException {
+    return this;
+  }
+
   /** Whether segments cost so much to make that a publish which fails should leave them. */
   boolean isWorthResuming();
 

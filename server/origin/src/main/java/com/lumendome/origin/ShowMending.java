@@ -28,8 +28,10 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
         });
     swap(sound.catalog(), show.catalog());
     swap(sound.recipe(), show.recipe());
-    if (Files.exists(sound.film())) {
-      swap(sound.film(), show.film());
+    for (String note : FilmNotes.FILES) {
+      if (Files.exists(sound.path().resolve(note))) {
+        swap(sound.path().resolve(note), show.path().resolve(note));
+      }
     }
     swap(sound.manifest(), show.manifest());
     AtomicFiles.sync(show.path());

@@ -46,6 +46,11 @@ public interface ShowStorage {
   /** False while a tool is still copying the show in. Sites check what is in the files. */
   boolean hasEveryFile(String folder, int segments) throws IOException;
 
+  /** Whether the show can play to its end, if not always sharp. */
+  default boolean hasEveryBaseLayer(String folder, int segments) throws IOException {
+    return hasEveryFile(folder, segments);
+  }
+
   /** Differs once a copy has been put there anew. Empty if the storage cannot tell. */
   default String arrival(String folder) throws IOException {
     return "";

@@ -29,9 +29,6 @@ import java.util.stream.Stream;
 public record StoredCopy(ShowStorage storage, String folder) {
   public static final String DATE_FILE = "published";
 
-  /** Holds a real show's {@link FilmCoding}. */
-  public static final String FILM_FILE = "film";
-
   /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
   public static final String STAMP_FILE = "after-unpublish";
 
@@ -51,7 +48,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
 
   /** Throws {@link BadInputException} if it is damaged. */
   public Manifest manifest() throws IOException {
-    Manifest manifest = Manifest.decode(ByteBuffer.wrap(storage.read(folder + "/manifest")));
+    Manifest manifest = Manifest.decode(ByteBuffer.wrap(read("manifest")));
     if (!manifest.id().toString().equals(idOf(folder))) {
       throw new BadInputException("its manifest does not match its name");
     }
@@ -68,12 +65,14 @@ public record StoredCopy(ShowStorage storage, String folder) {
   }
 
   public void date(Instant date) throws IOException {
-    storage.write(folder + "/" + DATE_FILE, (date + "\n").getBytes(UTF_8));
+    write(DATE_FILE, (date + "\n").getBytes(UTF_8));
   }
 
   public Copy describe(Manifest manifest, Instant date) throws IOException {
     FilmCoding film =
-        manifest.video() == null ? null : text(FILM_FILE).flatMap(FilmCoding::parse).orElse(null);
+        manifest.video() == null
+            ? null
+            : text(FilmNotes.FILM_FILE).flatMap(FilmCoding::parse).orElse(null);
     return new Copy(
         idOf(folder),
         manifest.title(),
@@ -82,6 +81,24 @@ public record StoredCopy(ShowStorage storage, String folder) {
         date,
         folder,
         film);
+  }
+
+  /** See {@link FilmNotes#madeFrom}. */
+  public boolean wasAlsoMadeFrom(FilmCoding film) throws IOException {
+    return text(FilmNotes.MADE_FROM_FILE).flatMap(FilmCoding::parse).equals(Optional.of(film));
+  }
+
+  /** See {@link FilmNotes#av1Only}. */
+  boolean isAv1Only() throws IOException {
+    return text(FilmNotes.AV1_ONLY_FILE).isPresent();
+  }
+
+  byte[] read(String file) throws IOException {
+    return storage.read(folder + "/" + file);
+  }
+
+  void write(String file, byte[] bytes) throws IOException {
+    storage.write(folder + "/" + file, bytes);
   }
 
   /** Whether an unpublishing of this release or an earlier one has named it. */
@@ -114,7 +131,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
 
   private Optional<String> text(String file) throws IOException {
     try {
-      return Optional.of(new String(storage.read(folder + "/" + file), UTF_8));
+      return Optional.of(new String(read(file), UTF_8));
     } catch (NoSuchFileException e) {
       return Optional.empty();
     }

@@ -2,12 +2,14 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
@@ -51,8 +53,18 @@ final class StoredShows {
    * @param whole absent if the copy is missing, unfinished, damaged or unreadable
    * @param damage why it is damaged or unreadable
    * @param failed whether that is the storage's fault, and may pass
+   * @param needsH264 whether it is a new copy in AV1 that may take no H.264 version off sale
    */
-  record Reading(@Nullable Offer whole, String title, @Nullable String damage, boolean failed) {
+  record Reading(
+      @Nullable Offer whole,
+      String title,
+      @Nullable String damage,
+      boolean failed,
+      boolean needsH264) {
+    static Reading notWhole(String title, @Nullable String damage) {
+      return new Reading(null, title, damage, false, false);
+    }
+
     boolean isUnread() {
       return failed && whole == null;
     }
@@ -91,7 +103,7 @@ final class StoredShows {
       BooleanSupplier informed,
       FailingParts parts) {
     this.storage = storage;
-    wholeCopies = new WholeCopies(storage, ownFolder.resolve("whole-shows"));
+    wholeCopies = new WholeCopies(storage, ownFolder);
     this.threads = threads;
     this.log = log;
     this.informed = informed;
@@ -228,10 +240,27 @@ final class StoredShows {
     return keepReading(folder, look(folder, look), look);
   }
 
-  /** Returns once the catalogue knows every whole copy that was read. Throws status 503 if not. */
+  /** Whether a whole copy is kept from the catalogue, since it would lock devices out. */
+  boolean waitsForH264(Reading reading) {
+    Offer whole = reading.whole;
+    return reading.needsH264 && whole != null && catalogue().wouldDisplaceH264(whole);
+  }
+
+  /**
+   * Returns once the catalogue knows every whole copy that was read, but for those that {@link
+   * #waitsForH264 wait}. Throws status 503 if not.
+   */
   void offer() {
+    if (offerNews()) {
+      // A twin may have waited for one of those.
+      offerNews();
+    }
+  }
+
+  private boolean offerNews() {
     List<Offer> offers =
         readings.values().stream()
+            .filter(reading -> !waitsForH264(reading))
             .flatMap(reading -> Stream.ofNullable(reading.whole))
             .filter(offer -> !catalogue().listing(offer.copy().id()).knows(offer.copy().date()))
             .map(offer -> new Offer(catalogue().keepingItsTwin(offer.copy()), offer.follows()))
@@ -245,6 +274,7 @@ final class StoredShows {
           .map(batch -> new CatalogueChange.Found(batch).proposeTo(log).join().orThrow().index())
           .max(Long::compare)
           .ifPresent(index -> log.await(index).join());
+      return !offers.isEmpty();
     } catch (LogUnavailableException | CompletionException e) {
       throw new HttpError(503, "a new show cannot be published: " + Causes.describe(e));
     }
@@ -287,7 +317,12 @@ final class StoredShows {
     Optional<Reading> last = reading(folder);
     String title = titles.getOrDefault(folder, last.map(Reading::title).orElse(""));
     String damage = wholeCopies.isBeingChecked(folder) ? UnfinishedShow.BEING_CHECKED : why;
-    return new Reading(last.map(Reading::whole).orElse(null), title, damage, true);
+    return new Reading(
+        last.map(Reading::whole).orElse(null),
+        title,
+        damage,
+        true,
+        last.filter(Reading::needsH264).isPresent());
   }
 
   private Reading readNow(String folder) throws IOException {
@@ -298,21 +333,25 @@ final class StoredShows {
       titles.put(folder, manifest.title());
       Optional<Instant> date = copy.date();
       if (date.isEmpty()) {
-        return new Reading(null, manifest.title(), "its time of publishing cannot be read", false);
+        return Reading.notWhole(manifest.title(), "its time of publishing cannot be read");
       }
       Copy found = copy.describe(manifest, date.get());
       ShowEntry show = catalogue().listing(found.id());
       boolean isNew = !show.sellable() && !show.knows(found.date());
       boolean isWithdrawn = show.unpublished() && show.withdrawn().contains(found.date());
-      if (!isWithdrawn && !wholeCopies.check(folder, manifest.segments())) {
-        return new Reading(null, manifest.title(), null, false);
+      boolean onSale = show.sellable() && show.knows(found.date());
+      if (!isWithdrawn && !wholeCopies.check(folder, manifest.segments(), onSale)) {
+        return Reading.notWhole(manifest.title(), null);
       }
       long follows = isNew && show.unpublished() ? follows(copy, show) : 0;
-      return new Reading(new Offer(found, follows), manifest.title(), null, false);
+      FilmCoding film = found.film();
+      boolean needsH264 =
+          !onSale && film != null && film.codec() == VideoCodec.AV1 && !copy.isAv1Only();
+      return new Reading(new Offer(found, follows), manifest.title(), null, false, needsH264);
     } catch (NoSuchFileException unfinished) {
-      return new Reading(null, copy.workingTitle(), null, false);
+      return Reading.notWhole(copy.workingTitle(), null);
     } catch (BadInputException e) {
-      return new Reading(null, "", Causes.describe(e), false);
+      return Reading.notWhole("", Causes.describe(e));
     } finally {
       readingSinceUs.remove(folder);
     }

@@ -27,6 +27,9 @@ public record UnfinishedShow(
   /** The damage of a long show that has just arrived. */
   public static final String BEING_CHECKED = "its files are still being checked";
 
+  /** The damage of an AV1 show that came before its twin. */
+  public static final String WAITS_FOR_H264 = "it waits for its twin in H.264";
+
   public UnfinishedShow(String id, String title) {
     this(id, title, null, null, null, null, null);
   }

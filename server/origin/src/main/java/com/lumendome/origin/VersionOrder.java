@@ -27,10 +27,9 @@ public interface VersionOrder {
 
   Instant nextDate(ShowStorage storage, Manifest show) throws IOException;
 
-  /** The film that a new copy is to state, which is not the one it was made of if it has a twin. */
-  default FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made)
-      throws IOException {
-    return made;
+  /** What a new copy that was made of this film is to state. */
+  default FilmNotes filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
+    return new FilmNotes(made, made, false);
   }
 
   /** Now, unless one of these is as late. Its random end keeps it from being used twice. */

@@ -1,9 +1,14 @@
 package com.lumendome.origin;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.node.Causes;
+import com.lumendome.node.files.AtomicFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,6 +23,11 @@ import org.slf4j.LoggerFactory;
 final class WholeCopies {
   private static final Logger LOG = LoggerFactory.getLogger(WholeCopies.class);
 
+  private static final String NOTES = "whole-shows";
+
+  /** Holds the time until which a release without this check ran here. */
+  private static final String UNCHECKED_UNTIL = "unchecked-until";
+
   private final ShowStorage storage;
   private final Path notes;
 
@@ -26,12 +36,29 @@ final class WholeCopies {
 
   private final Set<String> beingChecked = ConcurrentHashMap.newKeySet();
 
-  WholeCopies(ShowStorage storage, Path notes) {
+  WholeCopies(ShowStorage storage, Path ownFolder) {
     this.storage = storage;
-    this.notes = notes;
+    notes = ownFolder.resolve(NOTES);
   }
 
-  boolean check(String folder, int segments) throws IOException {
+  /** For each start, before the origin opens its copy of the log, which shows an earlier run. */
+  static void noteAnyUpgrade(Path ownFolder) {
+    Path note = ownFolder.resolve(NOTES).resolve(UNCHECKED_UNTIL);
+    try {
+      if (Files.notExists(note)) {
+        Instant until = Files.exists(ownFolder.resolve("control")) ? Instant.now() : Instant.EPOCH;
+        AtomicFiles.write(note, until.toString().getBytes(UTF_8));
+      }
+    } catch (IOException e) {
+      LOG.warn("{} cannot be written: {}", note, Causes.describe(e));
+    }
+  }
+
+  /**
+   * A copy that loses a file after its check stays on sale. So does one that was on sale before the
+   * upgrade, if it can play.
+   */
+  boolean check(String folder, int segments, boolean onSale) throws IOException {
     // An upload writes the manifest last.
     if (storage.isBucket()) {
       return true;
@@ -43,7 +70,11 @@ final class WholeCopies {
     if (!arrival.equals(noted(folder))) {
       beingChecked.add(folder);
       try {
-        if (!storage.hasEveryFile(folder, segments)) {
+        boolean passes =
+            onSale && cameBeforeTheUpgrade(arrival)
+                ? storage.hasEveryBaseLayer(folder, segments)
+                : storage.hasEveryFile(folder, segments);
+        if (!passes) {
           return false;
         }
         note(folder, arrival);
@@ -59,9 +90,17 @@ final class WholeCopies {
     return beingChecked.contains(folder);
   }
 
-  private String noted(String folder) {
+  private boolean cameBeforeTheUpgrade(String arrival) {
     try {
-      return Files.readString(notes.resolve(folder));
+      return Instant.parse(arrival).isBefore(Instant.parse(noted(UNCHECKED_UNTIL)));
+    } catch (DateTimeParseException unknown) {
+      return false;
+    }
+  }
+
+  private String noted(String name) {
+    try {
+      return Files.readString(notes.resolve(name));
     } catch (IOException none) {
       return "";
     }

@@ -47,6 +47,11 @@ public record JoinedShow(PartStore parts, int count, Consumer<String> notes) imp
   }
 
   @Override
+  public ShowMaker asEarlierRelease() throws IOException {
+    return parts.show().asEarlierRelease();
+  }
+
+  @Override
   public boolean isWorthResuming() {
     return true;
   }

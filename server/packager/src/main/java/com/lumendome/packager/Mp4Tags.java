@@ -32,10 +32,11 @@ record Mp4Tags(String bytes) {
 
   /** ffprobe numbers the streams in the order of their tracks. */
   static Mp4Tags of(Path file, Tracks all, JsonNode wanted) throws IOException {
-    if (!all.container().equals("mov")) {
-      return NONE;
-    }
-    int stream = Tracks.index(wanted);
+    return all.container().equals("mov") ? of(file, Tracks.index(wanted)) : NONE;
+  }
+
+  /** {@link #NONE} after the last track, and of any other kind of file. */
+  static Mp4Tags of(Path file, int stream) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       for (Box movie : children(channel, new Box(0, channel.size()), "moov")) {
         List<Box> tracks = children(channel, movie, "trak");

@@ -16,6 +16,7 @@ import tools.jackson.databind.JsonNode;
  * @param eyes how many the show keeps
  * @param deinterlace filters that end with a comma, or none
  * @param matrix as ffmpeg's scale filter names it
+ * @param asRelease06 see {@link FilmLayout}
  */
 record SourcePicture(
     int stream,
@@ -29,7 +30,8 @@ record SourcePicture(
     SphereTurn turn,
     DisplayMatrix display,
     int frameWidth,
-    int frameHeight) {
+    int frameHeight,
+    boolean asRelease06) {
   private static final String FLAGS = ":flags=bicubic+accurate_rnd+bitexact";
 
   /**
@@ -39,7 +41,8 @@ record SourcePicture(
   static SourcePicture of(JsonNode stream, JsonNode frame, SphereTags tags, FilmLayout told) {
     JsonNode mapping = Tracks.sideData(stream, "Spherical Mapping");
     String projection = tags.projection().orElse(mapping.path("projection").asString(""));
-    if (!Set.of("", "equirectangular", "tiled equirectangular").contains(projection)) {
+    boolean half = projection.matches("half[-_ ]?equirectangular");
+    if (!half && !Set.of("", "equirectangular", "tiled equirectangular").contains(projection)) {
       throw new BadInputException(
           "its projection is '" + projection + "', not a whole equirectangular sphere");
     }
@@ -48,7 +51,13 @@ record SourcePicture(
     int width = stream.path(turned ? "height" : "width").asInt(0);
     int height = stream.path(turned ? "width" : "height").asInt(0);
     EyeLayout layout = told.eyes().orElseGet(() -> EyeLayout.tagged(stream, frame, tags));
-    Optional<SphereCover> stated = told.cover().or(() -> SphereCover.tagged(stream, tags.text()));
+    Optional<SphereCover> stated =
+        told.cover()
+            .or(
+                () ->
+                    half
+                        ? Optional.of(SphereCover.FRONT_HALF)
+                        : SphereCover.tagged(stream, tags.text()));
     SphereCover cover = stated.orElse(SphereCover.WHOLE);
     double shape = (double) width / height;
     // Two eyes may be squeezed into the shape of one, but side by side a squeezed sphere looks like
@@ -80,12 +89,13 @@ record SourcePicture(
         SphereTurn.of(mapping),
         display,
         width,
-        height);
+        height,
+        told.asRelease06());
   }
 
   /** How ambisonic sound must be turned to stay with the picture; see {@link SphereTurn#axes}. */
   double[][] soundAxes() {
-    return display.axesWith(turn);
+    return asRelease06 ? turn.axes() : display.axesWith(turn);
   }
 
   /** Writes what the {@link #filters} read from ffmpeg's folder. */
@@ -106,27 +116,30 @@ record SourcePicture(
   String filters(int width) {
     int height = width / 2;
     String toBt709 = ":out_color_matrix=bt709:out_range=tv" + FLAGS + ",format=yuv420p";
-    String sphere =
-        "scale=%s:%s:in_color_matrix=%s%s%s"
-            .formatted(
-                height * cover.shape,
-                height,
-                matrix,
-                toneMap.isEmpty() ? toBt709 : FLAGS + ",format=gbrp10",
-                placing(height));
-    String spheres = layout == EyeLayout.ONE ? sphere : eachEye(sphere);
+    String colors =
+        ":in_color_matrix=" + matrix + (toneMap.isEmpty() ? toBt709 : FLAGS + ",format=gbrp10");
+    int eyeWidth = height * cover.shape;
+    String sphere = "scale=%s:%s%s%s".formatted(eyeWidth, height, colors, placing(height));
+    String spheres;
+    if (layout == EyeLayout.ONE) {
+      spheres = sphere;
+    } else if (asRelease06) {
+      spheres = eachEye(colors, placing(height), eyeWidth * layout.columns, height * layout.rows);
+    } else {
+      // The eyes are parted before they are scaled, which would mix their borders.
+      spheres = eachEye(FLAGS, "," + sphere, frameWidth, frameHeight);
+    }
     return toneMap.isEmpty()
         ? spheres
         : "%s,lut3d=%s,scale=iw:ih%s".formatted(spheres, ToneMap.FILE, toBt709);
   }
 
-  /** The eyes are parted before they are scaled, which would mix their borders. */
-  private String eachEye(String filters) {
+  /** Scales the frame to this size with these options, and then cuts out and filters each eye. */
+  private String eachEye(String scaling, String filters, int width, int height) {
     IntFunction<String> eye =
-        it ->
-            layout.crop(it, frameWidth / layout.columns, frameHeight / layout.rows) + "," + filters;
+        it -> layout.crop(it, width / layout.columns, height / layout.rows) + filters;
     // Only this filter follows a change of size in mid-stream.
-    return "scale=%s:%s%s,".formatted(frameWidth, frameHeight, FLAGS)
+    return "scale=%s:%s%s,".formatted(width, height, scaling)
         + (eyes == 1
             ? eye.apply(0)
             : "split[a][b];[a]%s[left];[b]%s[right];[left][right]hstack"

@@ -43,7 +43,12 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
   static final String FILL_GAPS = "async=1:min_hard_comp=0.02:first_pts=0";
 
   /** Reads ffprobe's streams. Ambisonic sound is turned to the {@link SourcePicture#soundAxes}. */
-  static SourceSound of(List<JsonNode> streams, String container, Mp4Tags tags, double[][] axes) {
+  static SourceSound of(
+      List<JsonNode> streams,
+      String container,
+      Mp4Tags tags,
+      double[][] axes,
+      boolean asRelease06) {
     List<Integer> indexes = streams.stream().map(Tracks::index).toList();
     if (streams.size() == 2) {
       return new SourceSound(
@@ -51,7 +56,7 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
     }
     int channels = streams.getFirst().path("channels").asInt(0);
     String layout = streams.getFirst().path("channel_layout").asString("");
-    boolean untagged = isUntagged(streams.getFirst());
+    boolean untagged = isUntagged(streams.getFirst(), asRelease06);
     boolean tagged =
         channels >= 4 && (layout.startsWith("ambisonic") || tags.isAmbisonic(channels));
     if (untagged && !tagged && channels == SDI_CHANNELS && !container.equals("mxf")) {
@@ -71,9 +76,15 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
     return new SourceSound(
         indexes,
         List.of("aresample=ochl=stereo:rematrix_maxval=1"),
-        channels > 2
-            ? List.of("its " + channels + " channels of sound are converted to stereo")
-            : List.of());
+        channels > 2 ? List.of(downmix(streams.getFirst(), channels)) : List.of());
+  }
+
+  /** ffmpeg gives this tag to any four channels that it copies from a plain WAV file. */
+  private static String downmix(JsonNode stream, int channels) {
+    return channels == 4 && isUntagged(stream, true)
+        ? "its 4 channels of sound are tagged as the speakers of 4.0. If they are AmbiX, publish the copy that"
+            + " 'ffmpeg -i FILM -c:v copy -c:a pcm_s24le COPY.mkv' makes, which has no such tag. These are converted to stereo"
+        : "its " + channels + " channels of sound are converted to stereo";
   }
 
   /**
@@ -117,15 +128,16 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
   private static boolean isEightFromACable(JsonNode stream, String container) {
     return container.equals("mxf")
         && stream.path("channels").asInt(0) == MOST_GUESSED
-        && isUntagged(stream);
+        && isUntagged(stream, false);
   }
 
   /** Cameras often leave the tag out. */
-  private static boolean isUntagged(JsonNode stream) {
+  private static boolean isUntagged(JsonNode stream, boolean asRelease06) {
     String codec = stream.path("codec_name").asString("");
     return switch (stream.path("channel_layout").asString("")) {
       case "", "unknown" -> !SURROUND_CODECS.contains(codec);
-      case "4.0" -> CODECS_OF_FIXED_LAYOUTS.contains(codec);
+      case "4.0" ->
+          asRelease06 ? !SURROUND_CODECS.contains(codec) : CODECS_OF_FIXED_LAYOUTS.contains(codec);
       default -> false;
     };
   }

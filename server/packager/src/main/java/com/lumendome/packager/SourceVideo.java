@@ -98,6 +98,7 @@ record SourceVideo(
     } catch (Ffmpeg.Failure e) {
       // A header on a bad sector looks like none, and this fails there.
       FileStamp.digest("", List.of(file));
+      OpusMapping.refuseProjection(file);
       throw new BadInputException(
           file
               + ": it cannot be read as an MP4, MOV, MKV, WebM, TS, AVI or MXF video: "
@@ -123,7 +124,10 @@ record SourceVideo(
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = Mp4Tags.of(file, tracks, tracks.sound().getFirst());
-      sound = Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.soundAxes()));
+      sound =
+          Optional.of(
+              SourceSound.of(
+                  tracks.sound(), container, tags, picture.soundAxes(), layout.asRelease06()));
       SourceSound.requireOnePair(file, tracks.sound().getFirst(), container);
     }
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.

@@ -69,8 +69,8 @@ record SphereTags(String text, String matroskaProjection) {
 
   /** The text of an element of the XML, in lower case. */
   Optional<String> element(String name) {
-    return find(Pattern.compile("<\\w{1,40}:" + name + ">\\s*([^<\\s]{1,40})"))
-        .map(value -> value.toLowerCase(Locale.ROOT));
+    return find(Pattern.compile("<\\w{1,40}:" + name + ">\\s*([^<\\s][^<\\r\\n]{0,39})"))
+        .map(value -> value.strip().toLowerCase(Locale.ROOT));
   }
 
   private Optional<String> find(Pattern pattern) {

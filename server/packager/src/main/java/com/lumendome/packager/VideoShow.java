@@ -37,9 +37,12 @@ public final class VideoShow implements ShowMaker {
    */
   private static final int ENCODING_VERSION = 9;
 
+  private static final int ENCODING_OF_06 = 8;
+
   private final String title;
   private final SourceVideo video;
   private final VideoCodec codec;
+  private final FilmLayout layout;
   private final ClipEncoder encoder;
   private final OptionalInt length;
   private final LadderCalibration ladder;
@@ -76,6 +79,7 @@ public final class VideoShow implements ShowMaker {
       Consumer<String> warnings)
       throws IOException {
     this.codec = codec;
+    this.layout = layout;
     this.length = length;
     this.title = title;
     this.warnings = warnings;
@@ -111,7 +115,12 @@ public final class VideoShow implements ShowMaker {
   public Digest recipe() throws IOException {
     String ffmpeg = video.ffmpegVersion().lines().findFirst().orElseThrow();
     return Digest.of(
-        String.join("\0", "video" + ENCODING_VERSION, ffmpeg, title, film().orElseThrow().text())
+        String.join(
+                "\0",
+                "video" + (layout.asRelease06() ? ENCODING_OF_06 : ENCODING_VERSION),
+                ffmpeg,
+                title,
+                film().orElseThrow().text())
             .getBytes(UTF_8));
   }
 
@@ -125,6 +134,12 @@ public final class VideoShow implements ShowMaker {
     }
     video.stamp().requireUnchanged();
     return Optional.of(film);
+  }
+
+  @Override
+  public ShowMaker asEarlierRelease() throws IOException {
+    video.stamp().requireUnchanged();
+    return new VideoShow(title, video.file(), length, codec, layout.inRelease06(), _ -> {});
   }
 
   @Override

@@ -33,7 +33,7 @@ class SourceSoundTest {
     JsonNode stream = new ObjectMapper().readTree("{\"channels\": 4}");
     SourceSound sound =
         SourceSound.of(
-            List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll).axes());
+            List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll).axes(), false);
     Path raw =
         TestFilms.make(
             folder.resolve("samples"),

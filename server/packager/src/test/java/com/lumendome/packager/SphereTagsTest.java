@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.FloatBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +48,58 @@ class SphereTagsTest {
   }
 
   @Test
+  void halfEquirectangularIsTheFrontHalf() throws IOException {
+    Path film = withXml("ProjectionType", "half-equirectangular");
+
+    for (Optional<SphereCover> told :
+        List.of(Optional.of(SphereCover.FRONT_HALF), Optional.<SphereCover>empty())) {
+      FilmLayout layout = new FilmLayout(Optional.of(EyeLayout.LEFT_RIGHT), told, false);
+      assertThat(SourceVideo.probe(film, layout).picture().cover())
+          .isEqualTo(SphereCover.FRONT_HALF);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"film.mkv, OpusHead, 18", "film.mp4, dOps, 14"})
+  void opusOfMappingFamily3IsRefusedByName(String name, String header, int offset)
+      throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve(name),
+            PICTURE,
+            TestFilms.sound("TONE|0|0|TONE", "4.0"),
+            "-c:a libopus -mapping_family 255");
+    byte[] bytes = Files.readAllBytes(film);
+    int family = new String(bytes, ISO_8859_1).indexOf(header) + offset;
+
+    bytes[family] = 2;
+    assertThat(SourceVideo.probe(Files.write(film, bytes)).sound().orElseThrow().mixes())
+        .hasSize(2);
+    bytes[family] = 3;
+    assertThatThrownBy(() -> SourceVideo.probe(Files.write(film, bytes)))
+        .hasMessageContaining("mapping family 3");
+  }
+
+  @Test
+  void speakersThatMayBeAmbixAreNamedWithAWayOutThatWorks() throws IOException {
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mov"),
+            PICTURE,
+            TestFilms.sound("TONE|0|0|TONE", "4.0"),
+            "-c:a pcm_s16le");
+    String advice = "-c:v copy -c:a pcm_s24le";
+
+    assertThat(SourceVideo.probe(film).conversions())
+        .singleElement()
+        .asString()
+        .contains("AmbiX", advice);
+
+    Path copy = TestFilms.make(folder.resolve("copy.mkv"), "-i film.mov", advice);
+    assertThat(SourceVideo.probe(copy).sound().orElseThrow().mixes()).hasSize(2);
+  }
+
+  @Test
   void aMeshInMatroskaIsRefused() throws IOException {
     Path film =
         TestFilms.make(folder.resolve("film.mkv"), PICTURE, "-color_range tv -write_crc32 0");
@@ -62,19 +117,38 @@ class SphereTagsTest {
   @ParameterizedTest
   @CsvSource({"-1, -1", "-1, 1", "1, -1"})
   void soundIsMirroredAsThePictureIs(int across, int down) throws IOException {
-    Path film = TestFilms.make(folder.resolve("film.mov"), PICTURE);
+    // The tone comes from the top right.
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mov"),
+            PICTURE,
+            TestFilms.sound("TONE|-0.7*TONE|0.7*TONE|0", "4.0"));
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(film));
-    int matrix = Files.readString(film, ISO_8859_1).lastIndexOf("tkhd") + 44;
+    int matrix = Files.readString(film, ISO_8859_1).indexOf("tkhd") + 44;
     Files.write(film, bytes.putInt(matrix, across << 16).putInt(matrix + 16, down << 16).array());
 
-    SourcePicture picture = SourceVideo.probe(film).picture();
+    SourceVideo video = SourceVideo.probe(film);
 
     // The film's top right is white in its last frame.
-    byte[] luma = TestFilms.luma(folder, "-i film.mov", picture.filters(384));
+    byte[] luma = TestFilms.luma(folder, "-i film.mov", video.picture().filters(384));
     assertThat(luma[(2 * 192 + 96 - 48 * down) * 384 + 192 + 96 * across] & 0xFF)
         .isGreaterThan(220);
-    assertThat(new double[] {picture.soundAxes()[0][0], picture.soundAxes()[1][1]})
-        .containsExactly(across, down);
+    List<String> mixes = video.sound().orElseThrow().mixes();
+    FloatBuffer ears = mixed("ears", mixes.getFirst());
+    FloatBuffer depth = mixed("depth", mixes.getLast());
+    double right = 0;
+    double up = 0;
+    for (int i = 0; i < ears.limit(); i += 2) {
+      double all = ears.get(i) + ears.get(i + 1);
+      right += all * (ears.get(i + 1) - ears.get(i));
+      up += all * depth.get(i);
+    }
+    assertThat(new double[] {Math.signum(right), Math.signum(up)}).containsExactly(across, down);
+  }
+
+  private FloatBuffer mixed(String name, String mix) throws IOException {
+    Path raw = TestFilms.make(folder.resolve(name), "-i film.mov -af", mix, "-f f32le");
+    return ByteBuffer.wrap(Files.readAllBytes(raw)).order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
   }
 
   @ParameterizedTest

@@ -72,8 +72,7 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
     Instant date = order.nextDate(store, manifest);
     FilmCoding made = source.describe(manifest, date).film();
     if (made != null) {
-      store.write(
-          key(StoredCopy.FILM_FILE), order.filmOf(store, manifest, made).text().getBytes(UTF_8));
+      order.filmOf(store, manifest, made).writeTo(copy);
     }
     copy.date(date);
     sent += send(List.of("manifest"), Map.of());

@@ -53,7 +53,7 @@ class LateTwinTest {
                 new CatalogueChange.Copy(id, "encore", 2, 1, Instant.now(), id, film), false));
       }
       FilmCoding twin = new FilmCoding(BAD, VideoCodec.AV1);
-      publication.requireH264Stays(storage, "encore", twin);
+      publication.versions(storage, "encore").requireH264Stays(twin);
 
       catalogue.commit(new CatalogueChange.Unpublish(BAD, List.of()));
 

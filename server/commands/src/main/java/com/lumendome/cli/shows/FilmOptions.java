@@ -78,11 +78,12 @@ final class FilmOptions {
 
   void check(ParseResult given) {
     for (String name : NAMES) {
-      if (given.hasMatchedOption(name) && !given.hasMatchedOption("--video")) {
+      boolean kept = name.equals("--av1-only") && given.hasMatchedOption("--keep");
+      if (given.hasMatchedOption(name) && !given.hasMatchedOption("--video") && !kept) {
         throw new BadInputException(name + " goes only with --video");
       }
     }
-    if (av1Only && codec != VideoCodec.AV1) {
+    if (av1Only && codec != VideoCodec.AV1 && !given.hasMatchedOption("--keep")) {
       throw new BadInputException("--av1-only goes only with --codec av1");
     }
     if (part != null && join != null) {

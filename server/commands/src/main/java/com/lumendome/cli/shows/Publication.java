@@ -6,7 +6,6 @@ import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
-import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
@@ -15,6 +14,8 @@ import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.origin.FilmNotes;
+import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.FolderStorage.Show;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer.Sighting;
@@ -28,7 +29,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -57,7 +57,7 @@ final class Publication implements VersionOrder, AutoCloseable {
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
 
-  private boolean keepsH264;
+  private boolean av1Only;
 
   Publication(ClusterFile cluster, Consumer<String> notes) {
     this.cluster = cluster;
@@ -88,37 +88,39 @@ final class Publication implements VersionOrder, AutoCloseable {
   }
 
   @Override
-  public FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
-    List<ShowEntry> versions = versions(storage, show.title());
-    FilmCoding film =
-        Objects.requireNonNull(ShowCatalogue.filmToKeep(show.id().toString(), made, versions));
-    if (keepsH264) {
-      requireH264Stays(storage, show.title(), film);
+  public FilmNotes filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
+    FilmVersions versions = versions(storage, show.title());
+    FilmCoding film = versions.filmToState(show.id().toString(), made);
+    if (!av1Only) {
+      // Asked again, since the encode can take hours.
+      versions.requireH264Stays(film);
     }
-    return film;
+    return new FilmNotes(film, made, av1Only);
   }
 
-  /**
-   * Refuses a show that would lock out the devices that have only H.264. It is asked again after
-   * the encode, which can take hours.
-   */
-  void requireH264Stays(ShowStorage storage, String title, FilmCoding film) throws IOException {
-    keepsH264 = true;
-    if (ShowCatalogue.wouldDisplaceH264(film, versions(storage, title))) {
-      throw new BadInputException(
-          "this AV1 show would take the title's H.264 version off sale, which is not known to be of the same file and options."
-              + " Run the command without --codec first, or give --av1-only");
-    }
+  /** Lets the show lock out the devices that have only H.264. */
+  void allowAv1Only() {
+    av1Only = true;
   }
 
-  /** The newest first. A bucket is not searched if an origin has just done so. */
-  private List<ShowEntry> versions(ShowStorage storage, String title) throws IOException {
+  /** A bucket is not searched if an origin has just done so. */
+  FilmVersions versions(ShowStorage storage, String title) throws IOException {
     Optional<Clients> up = running();
     boolean looked = haveOriginsLook(up, title);
     Optional<List<ShowEntry>> known = up.flatMap(it -> ask(it, title));
-    return looked && known.isPresent() && storage.isBucket()
-        ? known.get()
-        : StoredVersions.beside(known.orElse(List.of()), storage, title);
+    return new FilmVersions(
+        storage,
+        looked && known.isPresent() && storage.isBucket()
+            ? known.get()
+            : StoredVersions.beside(known.orElse(List.of()), storage, title));
+  }
+
+  /** Whether every origin says that it lacks the show. */
+  boolean isLost(String id) {
+    return running()
+        .map(up -> up.origins.look(id))
+        .filter(look -> look.silent().isEmpty() && !isHeld(look) && !isBeingChecked(id, look))
+        .isPresent();
   }
 
   private static boolean haveOriginsLook(Optional<Clients> up, String title) {
@@ -178,7 +180,7 @@ final class Publication implements VersionOrder, AutoCloseable {
       return;
     }
     OriginClient origins = up.get().origins;
-    if (!storage.isBucket() && !mayCommit(up.get(), copy)) {
+    if (!storage.isBucket() && !mayCommit(up.get(), storage, copy)) {
       return;
     }
     CatalogueClient.Done done;
@@ -222,22 +224,43 @@ final class Publication implements VersionOrder, AutoCloseable {
   }
 
   /** A commit of a folder's copy that no origin holds would stop the sales of its title. */
-  private boolean mayCommit(Clients up, Copy copy) throws IOException {
+  private boolean mayCommit(Clients up, ShowStorage storage, Copy copy) throws IOException {
     OriginClient.Sightings look = lookPatiently(up.origins, copy);
-    if (isHeld(look)) {
-      if (ask(up, copy.id()).filter(show -> !show.getFirst().knows(copy.date())).isPresent()) {
-        notes.accept(
-            "the origins that answer serve another copy of the show, which was not checked. To repair one's copy, publish on its machine with --origin");
-      }
-      return true;
-    }
     List<ShowEntry> versions =
         ask(up, copy.title()).orElseThrow(() -> stillPending(String.valueOf(logFailure)));
+    boolean isUnseenRepair =
+        versions.stream()
+            .anyMatch(it -> it.id().equals(copy.id()) && it.sellable() && !it.knows(copy.date()));
+    if (isUnseenRepair && !isBeingChecked(copy.id(), look)) {
+      requireSilentServer(storage, look);
+    }
+    if (isHeld(look)) {
+      return true;
+    }
     notes.accept(
         "the show is written, and not on sale yet, since no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
     // A silent origin publishes a new show on its return, but holds back one that was unpublished.
     boolean returns = versions.stream().anyMatch(it -> it.id().equals(copy.id()));
     return returns && !look.silent().isEmpty() && versions.stream().noneMatch(ShowEntry::sellable);
+  }
+
+  /** An origin that serves the folder, and answers, has told the catalogue the copy's new date. */
+  private void requireSilentServer(ShowStorage folder, OriginClient.Sightings look)
+      throws IOException {
+    String advice =
+        "To repair an origin's copy, publish on its machine with --origin, or replace the copy with this one";
+    if (look.silent().keySet().stream()
+        .noneMatch(origin -> new FolderStorage(cluster.dataFolder(origin)).equals(folder))) {
+      throw new IOException(
+          "the show is whole in %s, but no origin serves that, so what they serve was neither checked nor mended. %s"
+              .formatted(folder.name(), advice));
+    }
+    notes.accept("the origins that answer serve another folder, which was not checked. " + advice);
+  }
+
+  private static boolean isBeingChecked(String id, OriginClient.Sightings look) {
+    return look.unfinished().stream()
+        .anyMatch(it -> it.id().equals(id) && UnfinishedShow.BEING_CHECKED.equals(it.damage()));
   }
 
   private static boolean isHeld(OriginClient.Sightings look) {
@@ -252,13 +275,7 @@ final class Publication implements VersionOrder, AutoCloseable {
     while (true) {
       OriginClient.Sightings look = origins.look(copy.id());
 
-      boolean checking =
-          look.unfinished().stream()
-              .anyMatch(
-                  it ->
-                      it.id().equals(copy.id())
-                          && UnfinishedShow.BEING_CHECKED.equals(it.damage()));
-      if (isHeld(look) || !checking || System.nanoTime() > untilNs) {
+      if (isHeld(look) || !isBeingChecked(copy.id(), look) || System.nanoTime() > untilNs) {
         return look;
       }
       LockSupport.parkNanos(LOOK_PAUSE.toNanos());

@@ -16,6 +16,8 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.Keys;
+import com.lumendome.origin.EarlierEncoding;
+import com.lumendome.origin.FilmNotes;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.Publisher;
@@ -116,6 +118,9 @@ public final class PublishCommand implements Callable<Integer> {
             ? cluster.settings().shows()
             : cluster.dataFolder(cluster.member(origin, Role.ORIGIN).id());
     try (Publication publication = new Publication(cluster, this::note)) {
+      if (film.av1Only) {
+        publication.allowAv1Only();
+      }
       Copy copy;
       if (keep) {
         copy = keep(cluster, publication);
@@ -125,9 +130,10 @@ public final class PublishCommand implements Callable<Integer> {
         PublishChecks.checkOwner(shows);
         FolderStorage storage = new FolderStorage(shows);
         ShowMaker maker = maker(cluster);
-        keepH264(maker, storage, publication);
+        keepH264(maker.film(), title, storage, publication);
         copy = write(maker, storage, publication);
         publication.commit(storage, copy);
+        mendEarlierEncodings(maker, copy, storage, shows, publication);
       }
       spec.commandLine().getOut().println(copy.id());
     }
@@ -139,16 +145,19 @@ public final class PublishCommand implements Callable<Integer> {
 
   /** In a bucket it goes to a new prefix, since a delete may still be aimed at the old one. */
   private Copy keep(ClusterFile cluster, Publication publication) throws IOException {
-    if (spec.commandLine().getParseResult().matchedOptions().size() > 1) {
-      throw new BadInputException("--keep goes with no other option");
+    if (spec.commandLine().getParseResult().matchedOptions().size() > (film.av1Only ? 2 : 1)) {
+      throw new BadInputException("--keep goes with no other option but --av1-only");
     }
     Copy held = publication.heldBack(title);
     Optional<Bucket> bucket = cluster.settings().store().s3();
     if (bucket.isEmpty()) {
-      publication.commit(new FolderStorage(cluster.settings().shows()), held);
+      FolderStorage shows = new FolderStorage(cluster.settings().shows());
+      keepH264(Optional.ofNullable(held.film()), held.title(), shows, publication);
+      publication.commit(shows, held);
       return held;
     }
     try (S3Storage store = S3Storage.patient(bucket.get(), new Keys(cluster.settings().keys()))) {
+      keepH264(Optional.ofNullable(held.film()), held.title(), store, publication);
       Copy copy = upload(new StoredCopy(store, held.folder()), held, store, publication);
       publication.commit(store, copy);
       return copy;
@@ -166,10 +175,26 @@ public final class PublishCommand implements Callable<Integer> {
     return new JoinedShow(joined, film.join, this::note);
   }
 
-  private void keepH264(ShowMaker maker, ShowStorage storage, Publication publication)
+  private void keepH264(
+      Optional<FilmCoding> made, String ofTitle, ShowStorage storage, Publication publication)
       throws IOException {
-    if (film.codec == VideoCodec.AV1 && !film.av1Only) {
-      publication.requireH264Stays(storage, title, maker.film().orElseThrow());
+    if (made.isPresent() && made.get().codec() == VideoCodec.AV1 && !film.av1Only) {
+      publication.versions(storage, ofTitle).requireH264Stays(made.get());
+    }
+  }
+
+  private void mendEarlierEncodings(
+      ShowMaker maker, Copy published, ShowStorage storage, Path work, Publication publication)
+      throws IOException {
+    if (published.film() == null) {
+      return;
+    }
+    for (EarlierEncoding show :
+        publication.versions(storage, title).earlierEncodings(published, publication::isLost)) {
+      try (Progress progress = new Progress("Checking")) {
+        new Publisher(work, publication, this::note)
+            .mend(show, maker, done -> progress.show(done, show.entry().seconds()));
+      }
     }
   }
 
@@ -206,7 +231,7 @@ public final class PublishCommand implements Callable<Integer> {
           }
 
           @Override
-          public FilmCoding filmOf(ShowStorage storage, Manifest show, FilmCoding made)
+          public FilmNotes filmOf(ShowStorage storage, Manifest show, FilmCoding made)
               throws IOException {
             return order.filmOf(storage, show, made);
           }
@@ -228,11 +253,12 @@ public final class PublishCommand implements Callable<Integer> {
         Closeable _ = UploadLock.take(waiting.path(), title, this::note)) {
       // A wrong bucket or key shows now, and not after the show has been made.
       store.foldersOf(Digest.ZERO.toString());
-      keepH264(maker, store, publication);
+      keepH264(maker.film(), title, store, publication);
       Copy made = write(maker, waiting, (_, _) -> Instant.now());
       Copy copy = upload(new StoredCopy(waiting, made.folder()), made, store, publication);
       Folders.delete(waiting.path().resolve(made.folder()));
       publication.commit(store, copy);
+      mendEarlierEncodings(maker, copy, store, waiting.path(), publication);
       return copy;
     }
   }

@@ -106,11 +106,15 @@ public final class ShowsCommand implements Callable<Integer> {
       return "kept off sale in %s, since it may have been published before it was unpublished or after. Put it on sale with 'publish --keep', or delete it with 'unpublish'"
           .formatted(place);
     }
-    if (Boolean.TRUE.equals(show.whole())) {
-      return "in %s, and waits for the control log".formatted(place);
+    if (UnfinishedShow.WAITS_FOR_H264.equals(show.damage())) {
+      return "in %s, where %s. Copy that in, or add an empty file 'av1-only' to this show to lock out devices that lack AV1"
+          .formatted(place, show.damage());
     }
     if (UnfinishedShow.BEING_CHECKED.equals(show.damage())) {
       return "in %s, where %s".formatted(place, show.damage());
+    }
+    if (Boolean.TRUE.equals(show.whole())) {
+      return "in %s, and waits for the control log".formatted(place);
     }
     String state =
         show.damage() == null

@@ -1,10 +1,8 @@
 package com.lumendome.cli.shows;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Remnant;
-import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.OperatorClient;
@@ -19,26 +17,17 @@ import java.util.stream.Stream;
 
 /** The versions that an unpublishing of an id or a title takes down. */
 record Takedown(String show, List<ShowEntry> versions) {
-  /** An AV1 twin goes with the last H.264 version of its film. */
-  static Takedown of(String show, CatalogueClient catalogue) {
-    List<ShowEntry> all = catalogue.withTwins(show);
-    List<ShowEntry> byId = all.stream().filter(it -> it.id().equalsIgnoreCase(show)).toList();
-    boolean filmStays =
-        byId.stream()
-            .flatMap(it -> catalogue.encodingsOf(it, VideoCodec.H264).stream())
-            .anyMatch(other -> other.sellable() && !other.id().equalsIgnoreCase(show));
-    return new Takedown(show, filmStays ? byId : all);
+  /** The public showings, or nothing if no origin says. One whose storage is down still does. */
+  static Optional<List<Showing>> showings(List<Member> origins, OperatorClient client) {
+    return NodePoll.ask(origins, id -> client.get(id, ShowingOffice.PATH, Showing[].class)).stream()
+        .flatMap(answer -> Stream.<Showing[]>ofNullable(answer.value()))
+        .findFirst()
+        .map(List::of);
   }
 
-  /** Throws if a public showing of one is not over. Origins that are silent hold nothing up. */
-  void checkShowings(List<Member> origins, OperatorClient client) {
-    List<String> names =
-        NodePoll.ask(origins, id -> client.get(id, ShowingOffice.PATH, Showing[].class)).stream()
-            .flatMap(answer -> Stream.ofNullable(answer.value()).flatMap(Stream::of))
-            .filter(this::strands)
-            .map(Showing::name)
-            .distinct()
-            .toList();
+  /** Throws if a showing of one is not over. */
+  void checkShowings(List<Showing> showings) {
+    List<String> names = showings.stream().filter(this::strands).map(Showing::name).toList();
     if (!names.isEmpty()) {
       throw new BadInputException(
           "nothing was unpublished, since showings of this version are not over: %s. End each with 'lumen showing cancel' first"

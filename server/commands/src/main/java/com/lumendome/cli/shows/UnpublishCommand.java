@@ -9,6 +9,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -55,13 +57,20 @@ public final class UnpublishCommand implements Callable<Integer> {
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
+      CompletableFuture<Optional<List<Showing>>> showings =
+          CompletableFuture.supplyAsync(
+              () -> Takedown.showings(cluster.origins(), quick), Thread::startVirtualThread);
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
       CatalogueClient catalogue = new CatalogueClient(log);
-      Takedown takedown = Takedown.of(show, catalogue);
-      takedown.checkShowings(
-          cluster.origins().stream().filter(it -> !look.silent().containsKey(it.id())).toList(),
-          quick);
+      Takedown takedown = new Takedown(show, catalogue.resolve(show).toUnpublish());
+      showings.join().ifPresent(takedown::checkShowings);
       CatalogueClient.Done done = catalogue.commit(takedown.change(look.unfinished()));
+      if (showings.join().isEmpty() && !done.entries().isEmpty()) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "lumen: no origin says whether the show has showings; see 'lumen showing list' once one is back");
+      }
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
           CompletableFuture.supplyAsync(

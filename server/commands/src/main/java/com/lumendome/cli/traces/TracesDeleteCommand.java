@@ -6,7 +6,6 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.viewings.RemovedSites;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
@@ -27,7 +26,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -125,7 +123,8 @@ final class TracesDeleteCommand implements Callable<Integer> {
         }
         doubtUntitled(stores, held, catalogue);
       } else {
-        for (String twin : uncertainTwins(asId, catalogue)) {
+        for (ShowEntry uncertain : catalogue.resolve(asId).uncertainTwins()) {
+          String twin = uncertain.id();
           ids.remove(twin);
           if (held.contains(twin) && hasChunks(stores, twin)) {
             doubts.add(
@@ -146,15 +145,6 @@ final class TracesDeleteCommand implements Callable<Integer> {
       }
       return Set.of(asId);
     }
-  }
-
-  private static List<String> uncertainTwins(String id, CatalogueClient catalogue) {
-    Stream<String> shared =
-        catalogue.withTwins(id).stream()
-            .filter(
-                it -> !it.id().equals(id) && catalogue.encodingsOf(it, VideoCodec.H264).size() > 1)
-            .map(ShowEntry::id);
-    return Stream.concat(shared, catalogue.formerTwins(id).stream()).toList();
   }
 
   /** For a show of which the stores hold some. */

@@ -37,7 +37,10 @@ record ViewingSearch(Function<String, FoundViewings> sites, CatalogueClient cata
                 .map(sites)
                 .reduce(found, FoundViewings::and);
         for (String twin :
-            ids.stream().flatMap(id -> catalogue.formerTwins(id).stream()).toList()) {
+            ids.stream()
+                .flatMap(id -> catalogue.resolve(id).formerTwins().stream())
+                .map(ShowEntry::id)
+                .toList()) {
           if (!sites.apply(twin).records().isEmpty()) {
             found =
                 found.and(

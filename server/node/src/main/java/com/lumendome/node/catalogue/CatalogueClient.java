@@ -8,7 +8,6 @@ import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.Json;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The catalogue as a command sees it. Calls throw {@link LogUnavailableException}. */
 public record CatalogueClient(Proposer log) {
@@ -29,53 +28,17 @@ public record CatalogueClient(Proposer log) {
     return List.of(Json.read(outcome.orThrow().result(), ShowEntry[].class));
   }
 
-  /** The versions of its title that were encoded from the same film, unpublished or not. */
-  public List<ShowEntry> encodingsOf(ShowEntry show, VideoCodec codec) {
-    FilmCoding film = show.film();
-    return film == null
-        ? List.of()
-        : named(show.title()).stream()
-            .filter(it -> new FilmCoding(film.source(), codec).equals(it.film()))
-            .toList();
-  }
-
-  /**
-   * As {@link #named}, and for the id of an H.264 show also its twins in AV1, under whose ids a
-   * part of its viewers are known. An AV1 id stands for itself alone.
-   */
-  public List<ShowEntry> withTwins(String idOrTitle) {
+  /** As {@link #named}, with what goes with the id of an H.264 show. */
+  public NamedShows resolve(String idOrTitle) {
     List<ShowEntry> named = named(idOrTitle);
-    return named.size() != 1 || !isIn(VideoCodec.H264, named.getFirst())
-        ? named
-        : Stream.concat(named.stream(), encodingsOf(named.getFirst(), VideoCodec.AV1).stream())
-            .toList();
+    return named.size() == 1 && named.getFirst().isIn(VideoCodec.H264)
+        ? NamedShows.ofH264(named.getFirst(), named(named.getFirst().title()))
+        : NamedShows.alone(named);
   }
 
-  /**
-   * For an H.264 show's id, the unpublished AV1 versions of its title that now pair with none. It
-   * may have been their twin, before it returned from a retagged file.
-   */
-  public List<String> formerTwins(String id) {
-    return named(id).stream()
-        .filter(show -> show.id().equalsIgnoreCase(id) && isIn(VideoCodec.H264, show))
-        .flatMap(show -> named(show.title()).stream().filter(it -> it.seconds() == show.seconds()))
-        .filter(
-            it ->
-                it.unpublished()
-                    && isIn(VideoCodec.AV1, it)
-                    && encodingsOf(it, VideoCodec.H264).isEmpty())
-        .map(ShowEntry::id)
-        .toList();
-  }
-
-  private static boolean isIn(VideoCodec codec, ShowEntry show) {
-    FilmCoding film = show.film();
-    return film != null && film.codec() == codec;
-  }
-
-  /** The ids of {@link #withTwins}, of which there is at least one. */
+  /** The ids of {@link NamedShows#withTwins}, of which there is at least one. */
   public List<String> ids(String idOrTitle) {
-    List<String> ids = withTwins(idOrTitle).stream().map(ShowEntry::id).toList();
+    List<String> ids = resolve(idOrTitle).withTwins().stream().map(ShowEntry::id).toList();
     if (ids.isEmpty()) {
       throw unknown(idOrTitle);
     }

@@ -92,7 +92,11 @@ public final class ShowCatalogue implements ControlPart {
     return named(idOrTitle).stream()
         .filter(ShowEntry::sellable)
         .findFirst()
-        .map(newest -> sameFilm(newest, VideoCodec.H264, versions(newest.title())).orElse(newest));
+        .map(
+            newest ->
+                newest.isIn(VideoCodec.H264)
+                    ? newest
+                    : sameFilm(newest, VideoCodec.H264, versions(newest.title())).orElse(newest));
   }
 
   /** The copy as it is to be proposed. See {@link #filmToKeep}. */
@@ -133,6 +137,18 @@ public final class ShowCatalogue implements ControlPart {
         && isOnlyInAv1(film, sellable);
   }
 
+  /** Whether an origin's offer would, by becoming the newest version on sale. */
+  public synchronized boolean wouldDisplaceH264(Offer offer) {
+    ShowEntry taken = take(new Offer(keepingItsTwin(offer.copy()), offer.follows()));
+    List<ShowEntry> versions = versions(taken.title());
+    FilmCoding film = taken.film();
+    return film != null
+        && taken.sellable()
+        && versions.stream()
+            .noneMatch(it -> it.sellable() && it.published().isAfter(taken.published()))
+        && wouldDisplaceH264(film, versions);
+  }
+
   private static boolean isOnlyInAv1(@Nullable FilmCoding film, List<ShowEntry> sellable) {
     return film != null
         && film.codec() == VideoCodec.AV1
@@ -158,13 +174,14 @@ public final class ShowCatalogue implements ControlPart {
 
   private static Optional<ShowEntry> sameFilm(
       ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
-    return Optional.ofNullable(show.film())
+    return encodingsOf(show, codec, versions).filter(ShowEntry::sellable).findFirst();
+  }
+
+  /** The versions that were encoded from the same film, unpublished or not. */
+  static Stream<ShowEntry> encodingsOf(ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
+    return Stream.ofNullable(show.film())
         .map(film -> new FilmCoding(film.source(), codec))
-        .flatMap(
-            wanted ->
-                versions.stream()
-                    .filter(it -> it.sellable() && wanted.equals(it.film()))
-                    .findFirst());
+        .flatMap(wanted -> versions.stream().filter(it -> wanted.equals(it.film())));
   }
 
   /** The latest date of any version of the title. */

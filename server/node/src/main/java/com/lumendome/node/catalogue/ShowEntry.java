@@ -2,6 +2,7 @@ package com.lumendome.node.catalogue;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.Digest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.http.Json;
 import java.time.Instant;
 import java.util.Comparator;
@@ -62,6 +63,11 @@ public record ShowEntry(
 
   public boolean sellable() {
     return !unpublished && !title.isEmpty();
+  }
+
+  /** False if it does not say. */
+  public boolean isIn(VideoCodec codec) {
+    return film != null && film.codec() == codec;
   }
 
   public boolean knows(Instant copy) {

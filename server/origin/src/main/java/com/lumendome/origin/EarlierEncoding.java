@@ -1,0 +1,79 @@
+package com.lumendome.origin;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Catalog;
+import com.lumendome.node.catalogue.ShowEntry;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * A show that the same film and options once gave under another id. Tickets and showings name that
+ * id, so publishing the film again must mend it too.
+ *
+ * @param copy its files, in a folder or a bucket
+ */
+public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
+  /**
+   * Encodes only the damaged segments, in {@code work}, which it leaves for its caller to delete.
+   */
+  void mend(ShowMaker today, ShowDraft work, Consumer<String> notes) throws IOException {
+    int segments = entry.seconds();
+    Optional<Catalog> stored = catalog();
+    Set<Integer> intact =
+        stored.isEmpty()
+            ? Set.of()
+            : EachSegment.matching(segments, work.progress(), it -> isIntact(it, stored.get()));
+    if (intact.size() < segments) {
+      ShowMaker maker = today.asEarlierRelease();
+      ShowFolder sound = work.folder();
+      int made = maker.write(new ShowDraft(work.shows(), sound, intact, work.progress()));
+      requireSame(made == segments);
+      Catalog catalog = stored.isPresent() ? stored.get() : maker.catalog(sound, segments);
+      requireSame(catalog.manifest().id().toString().equals(entry.id()));
+      for (int segment = 0; segment < segments; segment++) {
+        if (!intact.contains(segment)) {
+          requireSame(sound.readIndex(segment).digest().equals(catalog.indexDigest(segment)));
+          for (String file : StoredCopy.filesOf(segment)) {
+            copy.write(file, Files.readAllBytes(sound.path().resolve(file)));
+          }
+        }
+      }
+      if (stored.isEmpty()) {
+        copy.write("catalog", catalog.encode());
+        copy.write("manifest", catalog.manifest().encode());
+      }
+      notes.accept("mended " + entry.id() + ", an earlier encoding of this film");
+    }
+    if (copy.date().isEmpty() && !entry.copies().isEmpty()) {
+      // A new date would make it the title's newest version.
+      copy.date(entry.copies().getLast());
+    }
+  }
+
+  private void requireSame(boolean same) throws IOException {
+    if (!same) {
+      throw new IOException(
+          "the film is published, but its earlier encoding %s is damaged, and this machine encodes it differently; restore a copy, or unpublish that id"
+              .formatted(entry.id()));
+    }
+  }
+
+  private Optional<Catalog> catalog() {
+    try {
+      return Optional.of(Catalog.decode(copy.manifest(), ByteBuffer.wrap(copy.read("catalog"))));
+    } catch (IOException | BadInputException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  private boolean isIntact(int segment, Catalog catalog) {
+    return SegmentFiles.isIntact(
+        name -> new ByteArrayInputStream(copy.read(segment + "/" + name)),
+        catalog.indexDigest(segment));
+  }
+}
