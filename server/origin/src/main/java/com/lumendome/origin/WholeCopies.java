@@ -25,8 +25,8 @@ final class WholeCopies {
 
   private static final String NOTES = "whole-shows";
 
-  /** Holds the time until which a release without this check ran here. */
-  private static final String UNCHECKED_UNTIL = "unchecked-until";
+  /** Dates from this release's first start, and says whether one without the check ran before. */
+  private static final String UPGRADED = "upgraded";
 
   private final ShowStorage storage;
   private final Path notes;
@@ -43,11 +43,11 @@ final class WholeCopies {
 
   /** For each start, before the origin opens its copy of the log, which shows an earlier run. */
   static void noteAnyUpgrade(Path ownFolder) {
-    Path note = ownFolder.resolve(NOTES).resolve(UNCHECKED_UNTIL);
+    Path note = ownFolder.resolve(NOTES).resolve(UPGRADED);
     try {
       if (Files.notExists(note)) {
-        Instant until = Files.exists(ownFolder.resolve("control")) ? Instant.now() : Instant.EPOCH;
-        AtomicFiles.write(note, until.toString().getBytes(UTF_8));
+        boolean ranBefore = Files.exists(ownFolder.resolve("control"));
+        AtomicFiles.write(note, String.valueOf(ranBefore).getBytes(UTF_8));
       }
     } catch (IOException e) {
       LOG.warn("{} cannot be written: {}", note, Causes.describe(e));
@@ -71,7 +71,7 @@ final class WholeCopies {
       beingChecked.add(folder);
       try {
         boolean passes =
-            onSale && cameBeforeTheUpgrade(arrival)
+            (onSale && cameBeforeTheUpgrade(arrival))
                 ? storage.hasEveryBaseLayer(folder, segments)
                 : storage.hasEveryFile(folder, segments);
         if (!passes) {
@@ -92,8 +92,10 @@ final class WholeCopies {
 
   private boolean cameBeforeTheUpgrade(String arrival) {
     try {
-      return Instant.parse(arrival).isBefore(Instant.parse(noted(UNCHECKED_UNTIL)));
-    } catch (DateTimeParseException unknown) {
+      return Boolean.parseBoolean(noted(UPGRADED))
+          && Instant.parse(arrival)
+              .isBefore(Files.getLastModifiedTime(notes.resolve(UPGRADED)).toInstant());
+    } catch (IOException | DateTimeParseException unknown) {
       return false;
     }
   }

@@ -110,7 +110,7 @@ final class Publication implements VersionOrder, AutoCloseable {
     Optional<List<ShowEntry>> known = up.flatMap(it -> ask(it, title));
     return new FilmVersions(
         storage,
-        looked && known.isPresent() && storage.isBucket()
+        (looked && known.isPresent() && storage.isBucket())
             ? known.get()
             : StoredVersions.beside(known.orElse(List.of()), storage, title));
   }
