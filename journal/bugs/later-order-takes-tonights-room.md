@@ -6,4 +6,10 @@
 
 **Cause,** by reading. `Warmer.foresee` looks only at the moment of the new order's `--by`, when the first order has lapsed.
 
-**Open.**
+**Fix.** `WarmOutlook` plays the plans through until the new order lapses, with it and without it, and names each show that then lacks room when it is due. The command exits with 3, as the manual says. A command that waits had ignored the forecast, and now prints it as a warning.
+
+**Other ways.** A look at each `--by` alone would say that tonight's show wins, since neither is warm yet. But the other begins first, and a warm show keeps its room. Setting room aside for orders that have not begun would block a disk for days.
+
+**Cost.** Up to 1,000 plans for one forecast. It takes each show to arrive at once, so it may warn of a slow order that would in fact give way. That is why it never refuses an order.
+
+**Test.** `WarmIT.anOrderForALaterDaySaysIfItTakesTheRoomOfTonights`.

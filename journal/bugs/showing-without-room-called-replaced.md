@@ -6,4 +6,8 @@
 
 **Cause,** by reading. `SitePlacement` dates a showing's order 24 hours before its start, so `WarmPlan.isReplaced` takes the earlier `--replace` for a later one.
 
-**Open.**
+**Fix.** A showing's show never counts as replaced. The showing will take place whatever was ordered since, so the list says `no room` and exits with 3.
+
+**Other ways.** The log does not keep when a showing was scheduled. And that date would still hide a showing whose room a later `--replace` took.
+
+**Test.** `WarmPlanTest.aShowingWithoutRoomIsNotPassedOffAsReplaced`.

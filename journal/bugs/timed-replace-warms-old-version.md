@@ -6,4 +6,8 @@
 
 **Cause,** by reading. `WarmCommand` orders the newest version last so that it wins, but with `--at` all have the same `WarmOrder.sinceMs`, and the tie goes to the old one.
 
-**Open.**
+**Fix.** Of two orders to replace that begin together, the one given last wins, and the other is listed as replaced.
+
+**Other ways.** The command could have set its versions a millisecond apart, but two commands with one `--at` would still tie.
+
+**Test.** `WarmPlanTest.ofTwoOrdersToReplaceAtOneTimeTheOneGivenLastWins`.

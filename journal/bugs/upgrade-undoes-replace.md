@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `WarmPlan` ranks shows by their notes in `WarmedShows`, whether or not they are still on disk.
 
-**Open.**
+**Fix.** The same as for [a show that is published again](republished-show-evicts-warm-one.md): the shows that are whole go before those that only have a note. So the new version keeps what the old one chose, whichever of the orders had `--replace`.
+
+**Test.** `WarmPlanTest.aShowThatWasWarmOnceDisplacesNoneThatIsWarmNow`.

@@ -177,6 +177,43 @@ class WarmIT {
     assertThat(lumen(3, "warm")).containsPattern("late +0% +no room").contains("(soon)");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3", "3, 0"})
+  void anOrderForALaterDaySaysIfItTakesTheRoomOfTonights(int afterHours, int status)
+      throws IOException {
+    start(3, "");
+    publish("tonight", 10, 1);
+    publish("weekend", 10, 2);
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    lumen(0, "warm", "tonight", "--at=" + now.plusHours(1), "--by=" + now.plusHours(2));
+
+    String said =
+        lumen(
+            status,
+            "warm",
+            "weekend",
+            "--at=" + now.plusHours(afterHours),
+            "--by=" + now.plusDays(2));
+
+    assertThat(said.contains("both this show and tonight")).isEqualTo(status == 3);
+  }
+
+  @Test
+  void ordersOfOneShowForDifferentTimesAllStandAndTheLatestSetsTheRate() throws Exception {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    started.removeLast().close();
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    lumen(0, "warm", "encore", "--at=" + now, "--mbps=0.001");
+    lumen(0, "warm", "encore", "--at=" + now.plusDays(7));
+
+    startSite();
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("under way"));
+
+    lumen(0, "warm", "encore", "--no-wait");
+    await().atMost(WAIT).until(() -> segments(show) == 10);
+  }
+
   @Test
   void aRestartDoesNotRepeatAnOlderReplace() throws Exception {
     start(3, "");

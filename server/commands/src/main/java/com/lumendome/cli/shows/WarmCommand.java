@@ -18,6 +18,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.ops.Table;
+import com.lumendome.node.placement.OrderLabels;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
 import com.lumendome.node.tickets.AccessClient;
@@ -38,6 +39,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -142,6 +144,9 @@ public final class WarmCommand implements Callable<Integer> {
       }
       try (ControlClient log = new ControlClient(cluster)) {
         int status = ExitStatus.OK;
+        List<String> labels =
+            OrderLabels.withTimes(
+                only.isEmpty() ? List.of() : OrderLabels.ofEdges(specs), cluster.sites(), at, by);
         List<String> newestFirst = versions(cluster, client, show);
         // If not all fit, the one on sale must be the one that stays.
         for (String id : replace ? newestFirst.reversed() : newestFirst) {
@@ -150,7 +155,7 @@ public final class WarmCommand implements Callable<Integer> {
                   status,
                   cancel
                       ? cancel(log, client, sites, id)
-                      : give(log, client, sites, id, newestFirst));
+                      : give(log, client, sites, () -> order(id, labels), newestFirst));
         }
         return status;
       }
@@ -173,7 +178,7 @@ public final class WarmCommand implements Callable<Integer> {
     }
   }
 
-  private WarmOrder order(String id, List<Member> sites) {
+  private WarmOrder order(String id, List<String> labels) {
     long nowMs = System.currentTimeMillis();
     long fromMs =
         at != null
@@ -181,7 +186,7 @@ public final class WarmCommand implements Callable<Integer> {
             : noWait ? 0 : nowMs + WarmOrder.HEAD_START.toMillis();
     return new WarmOrder(
         id,
-        only.isEmpty() ? List.of() : sites.stream().map(Member::id).toList(),
+        labels,
         nowMs,
         fromMs,
         by == null ? Math.max(nowMs, fromMs) : by.toInstant().toEpochMilli(),
@@ -194,15 +199,15 @@ public final class WarmCommand implements Callable<Integer> {
       ControlClient log,
       OperatorClient client,
       List<Member> sites,
-      String id,
+      Supplier<WarmOrder> newOrder,
       List<String> wanted) {
-    RoomForecast room = RoomForecast.ask(client, sites, path(order(id, sites), "/room"));
+    RoomForecast room = RoomForecast.ask(client, sites, path(newOrder.get(), "/room"));
     if (room.fitsNowhere()) {
       complain(room.shortages());
       return ExitStatus.FAILED;
     }
     // Made anew, since the wait must not use up its head start.
-    WarmOrder order = order(id, sites);
+    WarmOrder order = newOrder.get();
     CompletableFuture<Outcome> kept = PlacementState.order(log, order);
     if (noWait || at != null) {
       kept.join().orThrow();
@@ -211,6 +216,9 @@ public final class WarmCommand implements Callable<Integer> {
       return room.shortages().isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
     }
     int status = warmAll(client, sites, order, wanted);
+    if (status == ExitStatus.OK) {
+      complain(room.shortages());
+    }
     if (!(kept.join() instanceof Outcome.Committed)) {
       spec.commandLine()
           .getErr()

@@ -4,12 +4,14 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * An order to hold a whole show. Times are on the wall clock, in ms since 1970.
  *
- * @param edges the ids of those that it is for; none for all, also those that are added later
+ * @param edges those that it is for, as {@link OrderLabels}; none for all, also those that are
+ *     added later
  * @param givenMs when it was given, by which a site knows one that it has carried out
  * @param fromMs when sites may begin
  * @param byMs when the show is wanted. The earliest goes first
@@ -34,6 +36,9 @@ public record WarmOrder(
 
   public static final double MAX_MBPS = 1_000_000;
 
+  public static final Comparator<WarmOrder> OLDEST_FIRST =
+      Comparator.comparingLong(WarmOrder::sinceMs).thenComparingLong(WarmOrder::givenMs);
+
   public WarmOrder {
     Json.requirePresent(show, edges);
     Digest.parse(show);
@@ -43,13 +48,27 @@ public record WarmOrder(
     }
   }
 
+  /** What a site orders for itself. It is never in the log. */
+  public static WarmOrder forShowing(String show, long fromMs, long startMs) {
+    return new WarmOrder(show, OrderLabels.OF_SHOWING, fromMs, fromMs, startMs, 0, false);
+  }
+
   /** When it comes into force, which says which of two orders is the later. */
   public long sinceMs() {
     return Math.max(givenMs, fromMs - HEAD_START.toMillis());
   }
 
-  public boolean holdsFor(String edge, long nowMs) {
-    return nowMs >= fromMs && !isOver(nowMs) && (edges.isEmpty() || edges.contains(edge));
+  public boolean servesShowing() {
+    return edges.equals(OrderLabels.OF_SHOWING);
+  }
+
+  public boolean isFor(String edge, String site) {
+    return OrderLabels.cover(edges, edge, site);
+  }
+
+  /** The last moment at which it holds. */
+  public long untilMs() {
+    return Math.min(byMs, Long.MAX_VALUE / 2) + RECENT.toMillis();
   }
 
   boolean isOver(long nowMs) {

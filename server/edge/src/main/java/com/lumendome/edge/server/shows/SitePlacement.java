@@ -2,6 +2,7 @@ package com.lumendome.edge.server.shows;
 
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.edge.server.shows.WarmSchedule.Term;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
@@ -17,10 +18,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -58,10 +58,14 @@ public final class SitePlacement implements AutoCloseable {
   private final Map<Digest, Long> unreportedSeconds = new HashMap<>();
 
   public SitePlacement(String edge, IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
+
     this.log = log;
     this.cache = cache;
     timer.scheduleWithFixedDelay(
-        () -> warmer.follow(atMs -> orders(log, edge, atMs), log.caughtUp()),
+        () ->
+            warmer.follow(
+                horizonMs -> schedule(log, edge, edge, System.currentTimeMillis(), horizonMs),
+                log.caughtUp()),
         0,
         1,
         TimeUnit.SECONDS);
@@ -69,27 +73,30 @@ public final class SitePlacement implements AutoCloseable {
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }
 
-  /** Those that hold at that time. */
-  static List<WarmOrder> orders(ControlLog log, String edge, long nowMs) {
+  /** Of the showings it has those that matter from {@code nowMs} to {@code horizonMs}. */
+  static WarmSchedule schedule(
+      ControlLog log, String edge, String site, long nowMs, long horizonMs) {
     ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
-    List<WarmOrder> orders = new ArrayList<>(log.part(PlacementState.KIND).orders());
-    Set<String> shown = new HashSet<>();
+    List<Term> terms = new ArrayList<>();
+    log.part(PlacementState.KIND).orders().stream()
+        .filter(it -> it.isFor(edge, site))
+        .forEach(it -> terms.add(new Term(it, it.untilMs())));
+    Map<ShowEntry, Optional<ShowEntry>> twins = new HashMap<>();
     for (Showing showing : log.part(Showings.KIND).toPlace()) {
       long fromMs = showing.startMs() - SHOWING_LEAD.toMillis();
       ShowEntry show = catalogue.listing(showing.show());
-      if (fromMs <= nowMs
-          && nowMs < showing.startMs() + 1_000L * show.seconds()
-          && shown.add(show.id())) {
-        Stream.concat(Stream.of(show), catalogue.twinOf(show).stream())
+      long untilMs = showing.startMs() + 1_000L * show.seconds() - 1;
+      if (fromMs <= horizonMs && nowMs <= untilMs) {
+        Stream.concat(Stream.of(show), twins.computeIfAbsent(show, catalogue::twinOf).stream())
             .forEach(
                 it ->
-                    orders.add(
-                        new WarmOrder(
-                            it.id(), List.of(), fromMs, fromMs, showing.startMs(), 0, false)));
+                    terms.add(
+                        new Term(
+                            WarmOrder.forShowing(it.id(), fromMs, showing.startMs()), untilMs)));
       }
     }
-    orders.removeIf(it -> !it.holdsFor(edge, nowMs) || catalogue.listing(it.show()).unpublished());
-    return orders;
+    terms.removeIf(it -> catalogue.listing(it.order().show()).unpublished());
+    return new WarmSchedule(terms);
   }
 
   /**

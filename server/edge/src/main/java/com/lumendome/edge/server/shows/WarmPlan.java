@@ -5,6 +5,7 @@ import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.Digest;
 import com.lumendome.node.placement.WarmOrder;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Which shows a site keeps whole at one moment. It follows from the standing orders and from what
  * was warmed, so a restart comes to the same plan. An order to replace goes before all that is
  * older. Then come the shows that are warm, in the disk's own order of eviction, and then the
- * others by when they are wanted.
+ * others by when they are wanted. A show that was warm once never displaces one that is warm now.
  */
 final class WarmPlan {
   /**
@@ -37,7 +38,7 @@ final class WarmPlan {
       List<WarmOrder> orders,
       @Nullable Warmed warmed) {
     Optional<WarmOrder> latest() {
-      return orders.stream().max(Comparator.comparingLong(WarmOrder::sinceMs));
+      return orders.stream().max(WarmOrder.OLDEST_FIRST);
     }
 
     long byMs() {
@@ -53,12 +54,35 @@ final class WarmPlan {
       return !orders.isEmpty() && !(isWhole && wasFulfilled());
     }
 
+    Claim with(List<WarmOrder> others) {
+      return new Claim(show, title, bytes, isWhole, worthMs, others, warmed);
+    }
+
+    Claim carriedOut(long atMs) {
+      Warmed note =
+          Warmed.after(warmed, latest().orElseThrow(), title, bytes, Instant.ofEpochMilli(atMs));
+      return new Claim(show, title, bytes, true, Double.MAX_VALUE, orders, note);
+    }
+
+    Claim evicted() {
+      return new Claim(show, title, bytes, false, Double.NEGATIVE_INFINITY, orders, warmed);
+    }
+
     private long replacesBeforeMs() {
-      return orders.stream()
-          .filter(WarmOrder::replace)
-          .mapToLong(WarmOrder::sinceMs)
-          .max()
-          .orElse(NEVER);
+      return replacement().map(WarmOrder::sinceMs).orElse(NEVER);
+    }
+
+    /** Of two orders to replace that begin together, the one given last wins. */
+    private long replacementGivenMs() {
+      return replacement().map(WarmOrder::givenMs).orElse(NEVER);
+    }
+
+    private Optional<WarmOrder> replacement() {
+      return orders.stream().filter(WarmOrder::replace).max(WarmOrder.OLDEST_FIRST);
+    }
+
+    private boolean hasYetToReplace() {
+      return replacement().filter(it -> warmed == null || !warmed.fulfils(it)).isPresent();
     }
 
     /** Since when it has had a right to its room. */
@@ -81,10 +105,17 @@ final class WarmPlan {
   private final List<Claim> leftOut = new ArrayList<>();
   private final long diskBytes;
   private final long lastReplacementMs;
+  private final long firstUnmetReplacementMs;
 
   WarmPlan(Collection<Claim> claims, long diskBytes, long nowMs) {
     this.diskBytes = diskBytes;
     lastReplacementMs = claims.stream().mapToLong(Claim::replacesBeforeMs).max().orElse(NEVER);
+    firstUnmetReplacementMs =
+        claims.stream()
+            .filter(Claim::hasYetToReplace)
+            .mapToLong(Claim::replacesBeforeMs)
+            .min()
+            .orElse(Long.MAX_VALUE);
     List<Claim> ranked =
         claims.stream()
             .filter(it -> !it.orders.isEmpty() || (it.bytes > 0 && it.warmSinceMs(nowMs) != NEVER))
@@ -107,15 +138,23 @@ final class WarmPlan {
     return kept.stream().map(it -> new Pin(Digest.parse(it.show), displaces(it))).toList();
   }
 
+  List<Claim> leftOut() {
+    return leftOut;
+  }
+
   Optional<Claim> leftOut(String show) {
     return leftOut.stream().filter(it -> it.show.equals(show)).findFirst();
   }
 
-  /** Whether a later order was allowed to take its room. */
+  /** Whether a later order was allowed to take its room. A showing needs its show all the same. */
   boolean isReplaced(Claim claim) {
-    long sinceMs = claim.latest().map(WarmOrder::sinceMs).orElse(NEVER);
+    Predicate<WarmOrder> overrules =
+        later ->
+            claim.orders.stream()
+                .allMatch(
+                    it -> !it.servesShowing() && WarmOrder.OLDEST_FIRST.compare(it, later) < 0);
     return claim.bytes <= roomBytes()
-        && kept.stream().anyMatch(it -> it.replacesBeforeMs() > sinceMs);
+        && kept.stream().flatMap(it -> it.replacement().stream()).anyMatch(overrules);
   }
 
   /** Why a claim is left out. */
@@ -134,7 +173,7 @@ final class WarmPlan {
   /** An order that has been carried out loses this right to the next that has it. */
   private boolean displaces(Claim claim) {
     return claim.replacesBeforeMs() != NEVER
-        && (claim.replacesBeforeMs() >= lastReplacementMs || !claim.wasFulfilled());
+        && (claim.replacesBeforeMs() >= lastReplacementMs || claim.hasYetToReplace());
   }
 
   /** Whether it displaces others, or was warmed after all that do. */
@@ -143,13 +182,24 @@ final class WarmPlan {
         || (lastReplacementMs != NEVER && claim.sinceMs(nowMs) >= lastReplacementMs);
   }
 
+  /**
+   * Whether it goes before the shows that are whole. One that has lost a part does so only to keep
+   * its room from an older order to replace.
+   */
+  private boolean goesFirst(Claim claim, long nowMs) {
+    return leads(claim, nowMs)
+        && (claim.isWhole || claim.sinceMs(nowMs) >= firstUnmetReplacementMs);
+  }
+
   /** The lowest first. A show that has begun to give way stays last, however much it is watched. */
   private Comparator<Claim> byRank(long nowMs) {
-    Predicate<Claim> isWarm = it -> !leads(it, nowMs) && it.sinceMs(nowMs) != NEVER;
-    return Comparator.comparing((Claim it) -> leads(it, nowMs))
+    Predicate<Claim> isWarm = it -> !goesFirst(it, nowMs) && it.sinceMs(nowMs) != NEVER;
+    return Comparator.comparing((Claim it) -> goesFirst(it, nowMs))
         .thenComparing(it -> isWarm.test(it) && it.isWhole)
+        .thenComparing(it -> leads(it, nowMs))
         .thenComparingDouble(it -> isWarm.test(it) ? it.worthMs : Double.NEGATIVE_INFINITY)
         .thenComparingLong(it -> it.sinceMs(nowMs))
+        .thenComparingLong(Claim::replacementGivenMs)
         .thenComparing(Claim::isWhole)
         .thenComparing(Claim::byMs, Comparator.reverseOrder());
   }

@@ -48,6 +48,14 @@ public final class WarmedShows {
       Digest.parse(id);
     }
 
+    /** A refill does not make a show newer than it was. */
+    static Warmed after(
+        @Nullable Warmed before, WarmOrder order, String title, long bytes, Instant now) {
+      return before != null && before.fulfils(order)
+          ? new Warmed(order.show(), title, bytes, before.at, true, before.sinceMs())
+          : new Warmed(order.show(), title, bytes, now, true, order.sinceMs());
+    }
+
     long sinceMs() {
       return orderedMs != null ? orderedMs : at.toEpochMilli();
     }

@@ -14,9 +14,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
@@ -85,7 +87,7 @@ public final class Warmer {
   private final WarmedShows warmed;
   private final WarmClaims claims;
   private final Map<String, Setback> setbacks = new ConcurrentHashMap<>();
-  private volatile LongFunction<List<WarmOrder>> ordersAt = _ -> List.of();
+  private volatile LongFunction<WarmSchedule> scheduleUntil = _ -> new WarmSchedule(List.of());
 
   // Guarded by this. A job that has ended stays only so that its caller can be told.
   private final Map<String, Job> jobs = new HashMap<>();
@@ -105,11 +107,11 @@ public final class Warmer {
   /**
    * Makes one pass.
    *
-   * @param ordersAt gives the log's orders that hold at a time
+   * @param scheduleUntil gives the log's orders from now up to a time
    * @param caughtUp if false they may be out of date, and only keep what they have already brought
    */
-  void follow(LongFunction<List<WarmOrder>> ordersAt, boolean caughtUp) {
-    this.ordersAt = ordersAt;
+  void follow(LongFunction<WarmSchedule> scheduleUntil, boolean caughtUp) {
+    this.scheduleUntil = scheduleUntil;
     long nowMs = System.currentTimeMillis();
     setbacks.values().removeIf(it -> it.retryAtMs <= nowMs);
     List<WarmOrder> orders =
@@ -168,19 +170,29 @@ public final class Warmer {
   /**
    * Looks ahead to when a new order's show is wanted, and throws status 507 if it would not fit.
    *
-   * @return the titles of other orders that it would leave unmet
+   * @return the titles that do not fit beside it, at some time before it lapses
    */
   List<String> foresee(WarmOrder order) {
-    long atMs = Math.max(order.byMs(), System.currentTimeMillis());
-    List<WarmOrder> others = standing(ordersAt.apply(atMs));
+    long nowMs = System.currentTimeMillis();
+    long dueMs = Math.max(order.byMs(), nowMs);
+    WarmSchedule others =
+        scheduleUntil.apply(Math.max(order.untilMs(), nowMs)).with(standing(List.of()));
+    List<Long> turnsMs =
+        others
+            .with(List.of(order))
+            .turns(nowMs, order.untilMs())
+            .limit(WarmOutlook.MAX_TURNS)
+            .boxed()
+            .toList();
+    Set<WarmOrder> coming = new LinkedHashSet<>(others.at(dueMs));
+    turnsMs.forEach(atMs -> coming.addAll(others.at(atMs)));
     claims.learn(order.show());
-    others.forEach(this::learnSize);
-    WarmPlan after = planWith(order, others, atMs);
-    return plan(others, atMs).kept().stream()
-        .filter(it -> it.byMs() - WarmOrder.RECENT.toMillis() < atMs)
-        .filter(it -> after.leftOut(it.show()).isPresent() && !after.isReplaced(it))
-        .map(Claim::title)
-        .toList();
+    coming.stream().filter(it -> !setbacks.containsKey(it.show())).forEach(this::learnSize);
+    planWith(order, others.at(dueMs), dueMs);
+    coming.add(order);
+    return new WarmOutlook(
+            turnsMs, claims.of(List.of()), claims.of(List.copyOf(coming)), this::planOf)
+        .rivalsOf(order, others);
   }
 
   /** Of each show that is ordered or was warmed. */
@@ -211,10 +223,10 @@ public final class Warmer {
 
   /** An order that its command has carried out need not wait for the end of its head start. */
   private List<WarmOrder> inForce(long nowMs) {
-    Stream<WarmOrder> early =
-        ordersAt.apply(nowMs + WarmOrder.HEAD_START.toMillis()).stream()
-            .filter(it -> fulfilment(it).isPresent());
-    return Stream.concat(ordersAt.apply(nowMs).stream(), early).distinct().toList();
+    long soonMs = nowMs + WarmOrder.HEAD_START.toMillis();
+    WarmSchedule schedule = scheduleUntil.apply(soonMs);
+    Stream<WarmOrder> early = schedule.at(soonMs).stream().filter(it -> fulfilment(it).isPresent());
+    return Stream.concat(schedule.at(nowMs).stream(), early).distinct().toList();
   }
 
   /** These orders of the log, and those that are being carried out, which it may not have. */
@@ -268,9 +280,10 @@ public final class Warmer {
             .sorted(Comparator.comparingLong(Claim::byMs))
             .toList();
     for (Claim claim : due.subList(0, Math.min(due.size(), MAX_JOBS))) {
-      if (!runs(claim.show())) {
-        WarmOrder order = claim.latest().orElseThrow();
-        Job earlier = jobs.get(claim.show());
+      WarmOrder order = claim.latest().orElseThrow();
+      Job earlier = jobs.get(claim.show());
+      if (earlier == null || !earlier.runs() || earlier.order.givenMs() < order.givenMs()) {
+        cancel(claim.show());
         boolean again = claim.wasFulfilled() || (earlier != null && earlier.standsFor(order, true));
         start(order, true, again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
       }
@@ -364,17 +377,10 @@ public final class Warmer {
         order.show(), new Setback(order, failure, System.currentTimeMillis() + rest.toMillis()));
   }
 
-  /** A refill does not make a show newer than it was. */
   private void noteWarm(WarmOrder order, Manifest manifest) {
-    Optional<Warmed> before = fulfilment(order);
-    warmed.add(
-        new Warmed(
-            order.show(),
-            manifest.title(),
-            cache.showBytesOnDisk(List.of()).join().getOrDefault(manifest.id(), 0L),
-            before.map(Warmed::at).orElse(Instant.now()),
-            true,
-            before.map(Warmed::sinceMs).orElse(order.sinceMs())));
+    long bytes = cache.showBytesOnDisk(List.of()).join().getOrDefault(manifest.id(), 0L);
+    Warmed before = warmed.find(order.show()).orElse(null);
+    warmed.add(Warmed.after(before, order, manifest.title(), bytes, Instant.now()));
     LOG.info("warmed show {}", order.show());
   }
 

@@ -7,7 +7,12 @@ import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.media.Digest;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.config.Address;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.placement.OrderLabels;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
 import com.lumendome.node.showings.Showing;
@@ -42,7 +47,8 @@ class SitePlacementTest {
   }
 
   private List<WarmOrder> orders(String edge, int afterHours) {
-    return SitePlacement.orders(log, edge, NOW_MS + afterHours * HOUR_MS);
+    long atMs = NOW_MS + afterHours * HOUR_MS;
+    return SitePlacement.schedule(log, edge, edge, atMs, atMs).at(atMs);
   }
 
   @Test
@@ -66,6 +72,20 @@ class SitePlacementTest {
 
     PlacementState.cancel(log, gala.toString()).join().orThrow();
     assertThat(orders("s1", 1)).isEmpty();
+  }
+
+  @Test
+  void anOrderForASiteHoldsAtAMachineThatJoinsItLater() {
+    Address address = Address.parse("127.0.0.1:7000");
+    SiteSpec oslo = new SiteSpec(new Member("oslo", Role.EDGE, address), address, 100, List.of());
+    WarmOrder order =
+        new WarmOrder(
+            gala.toString(), OrderLabels.ofEdges(List.of(oslo)), NOW_MS, 0, NOW_MS, 0, false);
+    PlacementState.order(log, order).join().orThrow();
+
+    assertThat(SitePlacement.schedule(log, "new", "oslo", NOW_MS, NOW_MS).at(NOW_MS))
+        .containsExactly(order);
+    assertThat(SitePlacement.schedule(log, "new", "rome", NOW_MS, NOW_MS).at(NOW_MS)).isEmpty();
   }
 
   @Test

@@ -63,6 +63,42 @@ class WarmPlanTest {
         .containsExactly("third", "stayed");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShowThatWasWarmOnceDisplacesNoneThatIsWarmNow(boolean replace) {
+    Claim gala = warmed(ordered("gala", 40, 1, 1, false));
+    Claim republished = warmed(ordered("republished", 40, 2, 2, replace)).evicted();
+
+    assertThat(kept(9, gala, republished, warmed(ordered("standin", 40, 3, 3, false))))
+        .containsExactly("standin", "gala");
+  }
+
+  @Test
+  void aShowThatLosesAPartKeepsItsRoomFromAnOrderThatItReplaced() {
+    Claim damaged = warmed(ordered("damaged", 60, 2, 2, true)).evicted();
+
+    assertThat(kept(9, ordered("older", 60, 1, 1, true), damaged)).containsExactly("damaged");
+  }
+
+  @Test
+  void ofTwoOrdersToReplaceAtOneTimeTheOneGivenLastWins() {
+    Claim old = warmed(ordered("old", 60, 1, 1, false)).with(replacingLater(2));
+    Claim newest = ordered("newest", 60, 3, 3, true).with(replacingLater(3));
+    WarmPlan plan = new WarmPlan(List.of(old, newest), 100, 60_000);
+
+    assertThat(plan.kept()).containsExactly(newest);
+    assertThat(plan.isReplaced(old)).isTrue();
+  }
+
+  @Test
+  void aShowingWithoutRoomIsNotPassedOffAsReplaced() {
+    Claim gala = ordered("gala", 60, 1, 1, false).with(List.of(WarmOrder.forShowing(ID, 1, 99)));
+    WarmPlan plan = new WarmPlan(List.of(gala, warmed(ordered("matinee", 60, 2, 2, true))), 100, 9);
+
+    assertThat(plan.leftOut()).containsExactly(gala);
+    assertThat(plan.isReplaced(gala)).isFalse();
+  }
+
   @Test
   void aShowWithNoOrderIsKeptForTwelveHours() {
     Claim cancelled =
@@ -86,6 +122,10 @@ class WarmPlanTest {
   private static Claim ordered(String title, long bytes, long givenMs, long byMs, boolean replace) {
     WarmOrder order = new WarmOrder(ID, List.of(), givenMs, 0, byMs, 0, replace);
     return new Claim(ID, title, bytes, false, 0, List.of(order), null);
+  }
+
+  private static List<WarmOrder> replacingLater(long givenMs) {
+    return List.of(new WarmOrder(ID, List.of(), givenMs, 60_000, 60_000, 0, true));
   }
 
   private static Claim watched(Claim claim, boolean isWhole) {
