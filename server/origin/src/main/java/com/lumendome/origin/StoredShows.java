@@ -212,6 +212,13 @@ final class StoredShows {
     if (look >= readByLook.getOrDefault(folder, 0L) && !isGoneSince(folder, look)) {
       readByLook.put(folder, look);
       readings.put(folder, reading);
+      if (reading.damage == null) {
+        parts.works(part(folder));
+      } else {
+        parts.fails(
+            part(folder),
+            (reading.failed ? "" : "it is damaged, and is not listed: ") + reading.damage);
+      }
     }
     return reading;
   }
@@ -296,19 +303,11 @@ final class StoredShows {
       return failed(folder, "an earlier read of it has not ended");
     }
     try {
-      Reading reading =
-          threads.call(
-              StoredCopy.idOf(folder),
-              // Kept here too, so that a read which outlasts the wait still counts.
-              () -> keepReading(folder, readNow(folder), look));
-      if (reading.damage == null) {
-        parts.works(part(folder));
-      } else {
-        parts.fails(part(folder), "it is damaged, and is not listed: " + reading.damage);
-      }
-      return reading;
+      return threads.call(
+          StoredCopy.idOf(folder),
+          // Kept here too, so that a read which outlasts the wait still counts.
+          () -> keepReading(folder, readNow(folder), look));
     } catch (IOException | HttpError e) {
-      parts.fails(part(folder), Causes.describe(e));
       return failed(folder, Causes.describe(e));
     }
   }

@@ -1,11 +1,13 @@
 package com.lumendome.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.MemoryLog;
+import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +32,7 @@ class StoredShowsTest {
   /** Each runs once a listing has been made, and before its caller learns of it. */
   private final Queue<Callable<?>> overtakers = new ConcurrentLinkedQueue<>();
 
+  private volatile CompletableFuture<Boolean> checkMayEnd = CompletableFuture.completedFuture(true);
   private Node node;
   private StoredShows stored;
 
@@ -46,6 +50,9 @@ class StoredShowsTest {
                   Object result = method.invoke(folder, arguments);
                   if (method.getName().equals("names") && !overtakers.isEmpty()) {
                     overtakers.remove().call();
+                  }
+                  if (method.getName().equals("hasEveryFile")) {
+                    checkMayEnd.join();
                   }
                   return result;
                 });
@@ -70,6 +77,21 @@ class StoredShowsTest {
     assertThat(stored.scan()).isEmpty();
 
     assertThat(stored.listed().keySet()).singleElement().matches(stored::isWhole);
+  }
+
+  @Test
+  void aReadThatOutlastsItsWaitTakesItsWarningBack() throws IOException {
+    String id = OriginRig.publish(shows, "encore", 1);
+    Gauge failing = node.metrics().get("lumen.failing.parts").gauge();
+    checkMayEnd = new CompletableFuture<>();
+    stored.scan();
+    assertThat(failing.value()).isOne();
+
+    checkMayEnd.complete(true);
+    await().until(() -> stored.isWhole(id));
+    stored.scan();
+
+    assertThat(failing.value()).isZero();
   }
 
   @Test
