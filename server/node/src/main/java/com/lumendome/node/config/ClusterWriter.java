@@ -188,9 +188,15 @@ final class ClusterWriter {
   /** Relative if it lies under the file's folder, so that the folder can be moved. */
   private String path(Path path) {
     if (folder == null) {
-      return path.toString();
+      return typed(path);
     }
     Path absolute = path.toAbsolutePath().normalize();
-    return (absolute.startsWith(folder) ? folder.relativize(absolute) : absolute).toString();
+    return typed(absolute.startsWith(folder) ? folder.relativize(absolute) : absolute);
+  }
+
+  /** A reader refuses an empty path, and one that looks as if a shell should expand it. */
+  private static String typed(Path path) {
+    String text = path.toString();
+    return text.isEmpty() || TypedInput.isForShell(text) ? "./" + text : text;
   }
 }

@@ -43,11 +43,14 @@ public final class TypedInput {
   /** Refuses what only a shell would expand, unless {@code folder} has something of that name. */
   public static Path path(String text, Path folder) {
     Path path = Path.of(text);
-    if ((text.startsWith("~") || text.startsWith("$"))
-        && !Files.exists(folder.resolve(path.getName(0)))) {
+    if (isForShell(text) && !Files.exists(folder.resolve(path.getName(0)))) {
       throw new BadInputException(
           "'" + path.getName(0) + "' is not expanded here, so write the path in full");
     }
     return path;
+  }
+
+  static boolean isForShell(String path) {
+    return path.startsWith("~") || path.startsWith("$");
   }
 }

@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MapEditionTest {
   private static final String HEAD =
@@ -96,6 +98,20 @@ class MapEditionTest {
     assertThat(ClusterFile.read(file).under(edition, file).cacheFolders("b")).isEqualTo(meant);
     new MapInFile(file).setMap(edition);
     assertThat(MapEdition.pack(new MapInFile(file).asWritten())).isEqualTo(edition.packed());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {".", "./~a", "./$b"})
+  void aFolderThatNeedsItsDotKeepsItThroughAPull(String written) throws IOException {
+    Path operators = file("operator", NEW.replace("ssd", written));
+    Path file = file("a", OLD);
+
+    new MapInFile(file)
+        .setMap(
+            new MapEdition("club", 7, 1, MapEdition.pack(new MapInFile(operators).asWritten())));
+
+    assertThat(ClusterFile.read(file).cacheFolders("b"))
+        .containsExactly(file.resolveSibling(written).normalize());
   }
 
   @Test
