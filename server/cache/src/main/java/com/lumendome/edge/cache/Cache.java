@@ -262,6 +262,14 @@ public final class Cache implements TileSource, AutoCloseable {
     return machine.fetchedBytes();
   }
 
+  /** What the disks' file systems have free, whatever the limit. It waits for a disk that hangs. */
+  public CompletableFuture<Long> freeDiskBytes() {
+    return disks.stream()
+        .map(DiskThreads::freeBytes)
+        .reduce(
+            CompletableFuture.completedFuture(0L), (sum, more) -> sum.thenCombine(more, Long::sum));
+  }
+
   public long diskLimitBytes() {
     return diskLimitBytes;
   }

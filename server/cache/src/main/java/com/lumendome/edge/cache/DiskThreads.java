@@ -173,6 +173,11 @@ final class DiskThreads implements DiskPort {
     return CompletableFuture.runAsync(folder.of(show)::requireGone, writer);
   }
 
+  /** What the file system has free, or 0 if it does not say. A disk that hangs gives no answer. */
+  CompletableFuture<Long> freeBytes() {
+    return CompletableFuture.supplyAsync(folder.root().toFile()::getUsableSpace, writer);
+  }
+
   /** Takes no more work. What is queued is still done. */
   void stop() {
     List.of(baseReaders, sharpReaders, writer).forEach(ExecutorService::shutdown);

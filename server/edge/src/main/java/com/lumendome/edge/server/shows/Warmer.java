@@ -5,12 +5,12 @@ import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
+import com.lumendome.edge.server.shows.WarmSetbacks.Setback;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.placement.WarmOrder;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,12 +32,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Warmer {
   private static final int MAX_JOBS = 8;
-
-  /** After a failure, an order of the control log is tried again this much later. */
-  private static final Duration RETRY = Duration.ofSeconds(20);
-
-  /** The same if the disks have less room than they should, since a try evicts all that it can. */
-  private static final Duration RETRY_IF_FULL = Duration.ofMinutes(30);
 
   private static final Logger LOG = LoggerFactory.getLogger(Warmer.class);
 
@@ -76,17 +69,10 @@ public final class Warmer {
     }
   }
 
-  /** An order's last failure. */
-  private record Setback(WarmOrder order, Answer.Failed failure, long retryAtMs) {
-    boolean isLackOfRoom() {
-      return failure.reason() == Answer.Reason.DISK_FULL;
-    }
-  }
-
   private final Cache cache;
   private final WarmedShows warmed;
   private final WarmClaims claims;
-  private final Map<String, Setback> setbacks = new ConcurrentHashMap<>();
+  private final WarmSetbacks setbacks;
   private volatile LongFunction<WarmSchedule> scheduleUntil = _ -> new WarmSchedule(List.of());
 
   // Guarded by this. A job that has ended stays only so that its caller can be told.
@@ -97,6 +83,7 @@ public final class Warmer {
   public Warmer(Cache cache, WarmedShows warmed) {
     this.cache = cache;
     this.warmed = warmed;
+    setbacks = new WarmSetbacks(cache::freeDiskBytes);
     claims = new WarmClaims(cache, warmed);
   }
 
@@ -113,11 +100,11 @@ public final class Warmer {
   void follow(LongFunction<WarmSchedule> scheduleUntil, boolean caughtUp) {
     this.scheduleUntil = scheduleUntil;
     long nowMs = System.currentTimeMillis();
-    setbacks.values().removeIf(it -> it.retryAtMs <= nowMs);
+    setbacks.expire(nowMs);
     List<WarmOrder> orders =
         inForce(nowMs).stream().filter(it -> caughtUp || fulfilment(it).isPresent()).toList();
     for (WarmOrder order : orders) {
-      if (caughtUp && setback(order).isEmpty()) {
+      if (caughtUp && setbacks.of(order).isEmpty()) {
         learnSize(order);
       }
     }
@@ -187,7 +174,7 @@ public final class Warmer {
     Set<WarmOrder> coming = new LinkedHashSet<>(others.at(dueMs));
     turnsMs.forEach(atMs -> coming.addAll(others.at(atMs)));
     claims.learn(order.show());
-    coming.stream().filter(it -> !setbacks.containsKey(it.show())).forEach(this::learnSize);
+    coming.stream().filter(it -> !setbacks.has(it.show())).forEach(this::learnSize);
     planWith(order, others.at(dueMs), dueMs);
     coming.add(order);
     return new WarmOutlook(
@@ -217,7 +204,7 @@ public final class Warmer {
           : new Standing(claim, null, plan.lackOfRoom(claim), true);
     }
     return setback(claim)
-        .map(it -> new Standing(claim, null, it.failure.cause(), it.isLackOfRoom()))
+        .map(it -> new Standing(claim, null, it.failure().cause(), it.isLackOfRoom()))
         .orElse(new Standing(claim, null, "waiting", false));
   }
 
@@ -299,7 +286,7 @@ public final class Warmer {
     if (running().count() >= MAX_JOBS && !runs(order.show())) {
       throw new HttpError(429, "a site warms at most " + MAX_JOBS + " shows at once");
     }
-    setbacks.remove(order.show());
+    setbacks.forget(order.show());
     enforce(planWith(order, standing(followed), System.currentTimeMillis()));
     cancel(order.show());
     return start(order, isNamed, PlacementJob.Kind.ORDERED);
@@ -336,7 +323,7 @@ public final class Warmer {
   private synchronized void finish(Job job, Manifest manifest, Optional<Answer.Failed> failure) {
     try {
       failure.ifPresentOrElse(
-          it -> noteSetback(job.order, it), () -> noteWarm(job.order, manifest));
+          it -> noteSetback(job, manifest, it), () -> noteWarm(job.order, manifest));
     } finally {
       job.noted.complete(failure);
     }
@@ -357,24 +344,19 @@ public final class Warmer {
         claims.learn(order.show());
       }
     } catch (HttpError e) {
-      noteSetback(order, new Answer.Failed(Answer.Reason.REFUSED, String.valueOf(e.getMessage())));
+      Answer.Failed failure =
+          new Answer.Failed(Answer.Reason.REFUSED, String.valueOf(e.getMessage()));
+      setbacks.note(order, failure, 0, System.currentTimeMillis());
     }
   }
 
   private Optional<Setback> setback(Claim claim) {
-    return claim.latest().flatMap(this::setback);
+    return claim.latest().flatMap(setbacks::of);
   }
 
-  private Optional<Setback> setback(WarmOrder order) {
-    return Optional.ofNullable(setbacks.get(order.show()))
-        .filter(it -> it.order.sinceMs() >= order.sinceMs());
-  }
-
-  private void noteSetback(WarmOrder order, Answer.Failed failure) {
-    LOG.warn("the warming of show {} has stopped: {}", order.show(), failure.cause());
-    Duration rest = failure.reason() == Answer.Reason.DISK_FULL ? RETRY_IF_FULL : RETRY;
-    setbacks.put(
-        order.show(), new Setback(order, failure, System.currentTimeMillis() + rest.toMillis()));
+  private void noteSetback(Job job, Manifest manifest, Answer.Failed failure) {
+    long missingBytes = Cache.diskBytes(manifest, job.segments - job.progress().done());
+    setbacks.note(job.order, failure, missingBytes, System.currentTimeMillis());
   }
 
   private void noteWarm(WarmOrder order, Manifest manifest) {
