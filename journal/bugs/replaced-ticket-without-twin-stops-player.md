@@ -1,9 +1,11 @@
-# A fresh ticket with no twin stops a player of AV1
+# A new ticket without the AV1 twin stopped the player
 
 **Found by** an independent model tester of the clients.
 
-**How it showed.** Publish a film in H.264 and AV1, and copy only the H.264 show to the second origin, which is the manual's first step. A Java player plays AV1 with a ticket of the first origin. Give `replaceTicket` one that the second origin has sold for the same viewer and title. The call was accepted, and the player stopped for good with `UNKNOWN_SHOW`, though both shows were published and its site was serving the AV1 one. With a fresh ticket of the first origin it played on.
+**How it showed.** A Java player was playing a film in AV1. Its application bought a new ticket from an origin that held only the H.264 show, and called `replaceTicket`. The player stopped for good with `UNKNOWN_SHOW`.
 
-**Cause.** `ShowList.twinOf` leaves the claim `twin` out if the origin lacks that show, or its read fails. `TicketText.sameViewing` does not compare the claim. The site then welcomes the player with the H.264 manifest, which it takes for a withdrawn show.
+**Cause.** An origin names only a twin that it holds, and `replaceTicket` did not compare that claim. Every site then offered H.264, and a player cannot change its codec in mid-show.
 
-**Open.**
+**Fix.** Unless the player plays or prefers H.264, the call refuses a ticket that lacks its twin. Play goes on with the old ticket, and the application can buy another or open a new player. The page takes a new ticket only by opening a new player.
+
+**Test.** `HeadsetCallsTest.aPlayerThatPrefersAv1RefusesATicketWithoutItsTwin`.

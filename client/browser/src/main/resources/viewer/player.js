@@ -52,7 +52,7 @@ export class Player {
     this.trace = new Trace(unsaved);
     this.playhead = new Playhead(this.buffer, positionMs, nowMs);
     this.playhead.paused = paused;
-    this.playhead.startUntold = inShowing ?? false;
+    this.playhead.startUntold = this.playhead.unsteered = inShowing ?? false;
     this.#abilities = [...(inShowing ? ['showing'] : []), ...(routed ? ['routed'] : [])];
     this.showing = new ShowingClock(this.playhead);
     this.deadline = new Deadline(this.meter, this.partial, nowMs);

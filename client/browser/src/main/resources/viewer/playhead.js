@@ -40,6 +40,9 @@ export class Playhead {
   /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
   startUntold = false;
 
+  /** Until its showing could first place it, it must not play from a remembered place. */
+  unsteered = false;
+
   /** How far the show has been on screen since the viewer's last seek, be it as a still. */
   shownMs = 0;
 
@@ -53,7 +56,7 @@ export class Playhead {
   #movesFromMs;
   #advancedToMs;
 
-  /** No picture is due before a showing's start. */
+  /** No picture is due before a showing's start, unless play has begun. */
   #dueFromMs = -Infinity;
   #buffer;
 
@@ -121,7 +124,7 @@ export class Playhead {
   #move(elapsedMs) {
     const gainMs = Math.max(-elapsedMs / SLEW, Math.min(elapsedMs / SLEW, this.toGainMs));
     // A page that was frozen goes on from where it was, and skips no segment.
-    const dueMs = this.resting || this.#awaitsNext ? 0 : Math.min(elapsedMs + gainMs, SEGMENT_MS);
+    const dueMs = this.resting || this.unsteered || this.#awaitsNext ? 0 : Math.min(elapsedMs + gainMs, SEGMENT_MS);
     if (dueMs === SEGMENT_MS) this.epoch++; // Its site has guessed otherwise, and may have sent what did not fit.
     const stepMs = Math.min(dueMs, this.bufferedMs);
     this.playedMs += stepMs;
@@ -174,7 +177,7 @@ export class Playhead {
       this.stalledMs = Math.max(0, Math.min(this.stalledMs, nowMs - atMs));
       this.startedLate = this.#stalled = this.stalledMs > 0;
     }
-    [this.#dueFromMs, this.startUntold] = [atMs, false];
+    [this.#dueFromMs, this.startUntold] = [this.playedMs > 0 ? -Infinity : atMs, false];
   }
 
   /** The search for a home is part of the start. @param {number} openedAtMs */

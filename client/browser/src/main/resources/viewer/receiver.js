@@ -99,6 +99,7 @@ export class Receiver {
         if (!from.media && failover.welcomed(from, nowMs)) this.#welcome(from, message);
         return true;
       default:
+        if (message.type === 'beat') this.#player.showing.take(from, failover.playing, message, nowMs);
         if (from.media) this.#stream(from, from.media, message, size, nowMs);
         else if (message.type === 'base' || message.type === 'tile') deadline.linkBusy(nowMs);
         return message.type === 'base' && from !== failover.playing;
@@ -133,7 +134,6 @@ export class Receiver {
     meter.message(from.burst, size, message.type === 'base' || message.type === 'tile', from.address.startsWith('wss'), nowMs);
     switch (message.type) {
       case 'beat': {
-        this.#player.showing.take(from, failover.playing, message, nowMs);
         const roundTripMs = from.beat(message, nowMs);
         if (playing && roundTripMs !== undefined) meter.roundTrip(roundTripMs);
         if (playing) failover.rivalry.stands(message.standing, nowMs);

@@ -64,12 +64,12 @@ export class ShowingClock {
 
   /** Whether the playhead is the showing's, and not the viewer's to move. @param {number} nowMs */
   leads(nowMs) {
-    return this.positionMs(nowMs) < this.#playhead.durationMs - NEAR_MS;
+    return this.#lead.isKnown && this.#playhead.durationMs < Infinity && !this.isOver(nowMs);
   }
 
   /** @param {number} nowMs */
   isOver(nowMs) {
-    return this.#lead.isKnown && !this.leads(nowMs);
+    return this.positionMs(nowMs) >= this.#playhead.durationMs - NEAR_MS;
   }
 
   /** It is negative in the lobby, and NaN with no showing. @param {number} nowMs */
@@ -101,8 +101,9 @@ export class ShowingClock {
     const { positionMs, durationMs, bufferedMs, hasMoved } = playhead;
     const waits = playhead.report(nowMs).waitMs > 0;
     playhead.toGainMs = 0;
+    playhead.unsteered &&= durationMs === Infinity;
     if (this.isOver(nowMs) && playhead.state === 'held' && positionMs > 0) playhead.startAt(nowMs); // There is nobody left to wait for.
-    if (!this.leads(nowMs) || (this.#placed && playhead.resting) || durationMs === Infinity) return undefined;
+    if (!this.leads(nowMs) || (this.#placed && playhead.resting)) return undefined;
     const targetMs = this.positionMs(nowMs);
     const aheadMs = positionMs - targetMs;
     const lost = !this.#placed || Math.abs(aheadMs) > FAR_MS;

@@ -24,7 +24,7 @@ final class PlayClock {
   /** Waiting for media after a seek is not a stall. */
   private boolean seeking;
 
-  /** Nor is waiting for it before a showing's start. */
+  /** Nor is waiting for it before a showing's start, unless play has begun. */
   private boolean inLobby;
 
   /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
@@ -108,7 +108,7 @@ final class PlayClock {
   }
 
   void inLobby(boolean isIn) {
-    inLobby = isIn;
+    inLobby = isIn && playedUs == 0;
   }
 
   /** The time until now passes with no play and no stall. */

@@ -82,7 +82,7 @@ final class ShowingClock {
    * may reach the end a little early, and can then seek at once.
    */
   boolean leads(long nowUs) {
-    return lead.isKnown() && positionUs(nowUs) < endUs() - NEAR_US;
+    return lead.isKnown() && buffer.knowsShow() && positionUs(nowUs) < endUs() - NEAR_US;
   }
 
   long untilStartUs(long nowUs) {
@@ -103,7 +103,7 @@ final class ShowingClock {
   /** Call it after the playhead has advanced. Returns where it must go, if anywhere. */
   @Nullable Jump steer(long nowUs) {
     boolean waits = clock.waitUs(nowUs) > 0;
-    if (!leads(nowUs) || !buffer.knowsShow()) {
+    if (!leads(nowUs)) {
       if (placed && waits && clock.isAtShown()) {
         clock.startAt(nowUs); // There is nobody left to wait for.
       }

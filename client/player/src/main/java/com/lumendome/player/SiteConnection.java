@@ -220,9 +220,7 @@ final class SiteConnection {
   /** When the bid that a beat echoes was sent, if that is remembered. Number 0 is the hello. */
   OptionalLong sentAtUs(int bid) {
     if (bid == 0) {
-      return state == State.ASKED && media != null
-          ? OptionalLong.of(helloAtUs)
-          : OptionalLong.empty();
+      return OptionalLong.of(helloAtUs);
     }
     return isRecent(bid)
         ? OptionalLong.of(bidSentAtUs[bid % REMEMBERED_BIDS])

@@ -116,6 +116,17 @@ class ShowingClockTest {
   }
 
   @Test
+  void aLostPictureIsAStallThoughAWrongClockSaysThatTheShowingHasYetToStart() {
+    site.say(new ShowingStart(1_000_000)).base(0, 2);
+    rig.runTo(4_000);
+    site.say(new ShowingStart(3_600_000_000L));
+    rig.runTo(6_000);
+
+    assertThat(rig.frame()).isNull();
+    assertThat(rig.player.stats().stalledUs()).isEqualTo(3_000_000);
+  }
+
+  @Test
   void aClockThatIsBrieflyPastTheEndDoesNotEndTheShowing() {
     site.say(new ShowingStart(8_000_000)).base(0, 10);
     rig.runTo(1_000);
@@ -155,6 +166,19 @@ class ShowingClockTest {
     assertThat(site.sent(ViewerMessage.Report.class))
         .isNotEmpty()
         .allMatch(it -> it.total().stalls() == 0);
+  }
+
+  @Test
+  void aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart() {
+    PlayerRig waiting = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
+    waiting.player.expectShowing();
+    waiting.last().hedging().say(new Beat(0, 0, 0, Standing.WAITING, false));
+    waiting.last().say(new ShowingStart(6_000_000));
+    waiting.runTo(5_990);
+    assertThat(waiting.player.stats().stalledUs()).isZero();
+
+    waiting.runTo(26_000);
+    assertThat(waiting.player.stats().stalledUs()).isCloseTo(20_000_000, within(10_000L));
   }
 
   @Test

@@ -2,8 +2,12 @@ package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.protocol.SiteCodec;
+import com.lumendome.protocol.SiteMessage;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,12 @@ class BrowserShowingClockIT {
   }
 
   @Test
+  void aLostPictureIsAStallThoughAWrongClockSaysThatTheShowingHasYetToStart() {
+    assertThat(run("servedTo = 2; startsAt(1000); runTo(4000); startsAt(3.6e6); runTo(6000);"))
+        .isEqualTo("stalled at 2000, 1 stalls of 3000");
+  }
+
+  @Test
   void aClockThatIsBrieflyPastTheEndDoesNotEndTheShowing() {
     assertThat(
             run(
@@ -89,6 +99,35 @@ class BrowserShowingClockIT {
   @Test
   void aSlowWayIntoTheLobbyIsNoStall() {
     assertThat(run("servedTo = 0; runTo(4000); startsAt(8000); servedTo = 60; runTo(9000);"))
+        .isEqualTo("playing at 1000, 0 stalls of 0");
+  }
+
+  @Test
+  void aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart() {
+    assertThat(
+            run(
+                """
+                Object.assign(home, { heard() {} });
+                const say = bytes => player.receiver.take(home, new Uint8Array(bytes), now);
+                servedTo = 0; playhead.durationMs = Infinity;
+                say(%s); say(%s); runTo(26_000);
+                return `${seen()}, untold: ${playhead.startUntold}`;
+                """
+                    .formatted(
+                        bytesOf(new SiteMessage.Beat(0, 0, 0, SiteMessage.Standing.WAITING, false)),
+                        bytesOf(new SiteMessage.ShowingStart(6_000_000)))))
+        .isEqualTo("loading at 0, 1 stalls of 20000, untold: false");
+  }
+
+  @Test
+  void aRememberedPlaceIsNotPlayedThoughItsPictureComesWithTheManifest() {
+    assertThat(
+            run(
+                """
+                playhead.positionMs = 40_000; playhead.durationMs = Infinity; servedTo = 0;
+                runTo(1000); startsAt(8000);
+                playhead.durationMs = 60_000; servedTo = 60; runTo(9000);
+                """))
         .isEqualTo("playing at 1000, 0 stalls of 0");
   }
 
@@ -126,6 +165,12 @@ class BrowserShowingClockIT {
   @Test
   void afterTheEndTheShowIsTheViewersToReplay() {
     assertThat(run("startsAt(-100_000); runTo(2600);")).isEqualTo("playing at 2000, 0 stalls of 0");
+  }
+
+  private static String bytesOf(SiteMessage message) {
+    ByteBuffer bytes = ByteBuffer.allocate(SiteCodec.size(message));
+    SiteCodec.encodeHead(message, bytes);
+    return Arrays.toString(bytes.array());
   }
 
   private static String run(String story) {

@@ -4,6 +4,7 @@ import static com.lumendome.media.Numbers.clamp;
 import static com.lumendome.player.headset.Arguments.given;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
@@ -58,6 +59,10 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final AtomicLong seeksAsked = new AtomicLong();
   private final DecoderFeed feed;
   private final List<VideoCodec> codecs;
+
+  /** The show in AV1, if the player asks for that. */
+  private final @Nullable Digest twin;
+
   private final boolean twoEyes;
   private final Transport transport;
   private final boolean plainAllowed;
@@ -85,6 +90,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     lens = viewing.lens;
     listener = viewing.listener;
     listenerThread = offThread(viewing.listenerThread);
+    twin = viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null;
     PlayerConfig config =
         new PlayerConfig(
             viewing.ticket,
@@ -95,7 +101,7 @@ public final class HeadsetPlayer implements AutoCloseable {
             true,
             viewing.uploadTrace,
             viewing.decoders,
-            viewing.prefersAv1() ? TicketText.twin(viewing.ticket).orElse(null) : null,
+            twin,
             viewing.abilities());
     Wiring wiring = new Wiring();
     boolean late = viewing.delay.isNegative() && !viewing.position.isNegative();
@@ -178,6 +184,12 @@ public final class HeadsetPlayer implements AutoCloseable {
     if (!TicketText.sameViewing(trimmed, ticket())) {
       throw new BadInputException(
           "the new ticket is for another viewer or show, or another showing: open a new player");
+    }
+    boolean inH264 =
+        show().flatMap(ShowInfo::video).filter(it -> it.codec() == VideoCodec.H264).isPresent();
+    if (twin != null && !inH264 && !TicketText.twin(trimmed).equals(Optional.of(twin))) {
+      throw new BadInputException(
+          "the new ticket is not good for this player's show in AV1: buy another, or open a new player");
     }
     post(nowUs -> player.replaceTicket(trimmed, nowUs));
   }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Pose;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.player.PlaybackState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +40,23 @@ class HeadsetCallsTest implements Transport.Socket {
         assertThatThrownBy(() -> player.replaceTicket(ticket(other)))
             .isInstanceOf(BadInputException.class)
             .hasMessageContaining("another showing");
+      }
+    }
+  }
+
+  @Test
+  void aPlayerThatPrefersAv1RefusesATicketWithoutItsTwin() {
+    String twin = ",\"twin\":\"" + "3".repeat(64) + "\"";
+    Viewing both = new Viewing(ticket(twin), "wss://127.0.0.1:1").transport((_, _) -> this);
+    try (HeadsetPlayer inH264 = both.open()) {
+      inH264.replaceTicket(ticket(""));
+    }
+    try (HeadsetPlayer player = both.codecs(VideoCodec.AV1).open()) {
+      player.replaceTicket(ticket(twin + ",\"exp\":9"));
+      for (String other : List.of("", twin.replace('3', '4'))) {
+        assertThatThrownBy(() -> player.replaceTicket(ticket(other)))
+            .isInstanceOf(BadInputException.class)
+            .hasMessageContaining("AV1");
       }
     }
   }

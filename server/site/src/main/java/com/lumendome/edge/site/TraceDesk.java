@@ -21,6 +21,7 @@ final class TraceDesk {
   }
 
   void upload(Session session, UploadAllowance allowance, byte[] chunk, long nowUs) {
+    session.uploads();
     Digest key = Digest.of(chunk);
     if (!allowance.start(chunk.length, nowUs)) {
       session.outbox.addNotice(new Receipt(key, Outcome.RETRY));

@@ -8,12 +8,16 @@ import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.UnheardDemand;
+import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.ShowingStart;
 import com.lumendome.protocol.SiteMessage.YourTurn;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
@@ -24,6 +28,8 @@ import org.junit.jupiter.api.Test;
 
 /** Viewers that wait for a place, or for the site to get their show. */
 class WaitingViewersTest {
+  private static final ShowingStart START = new ShowingStart(5_000_000);
+
   private final SiteRig rig = new SiteRig(new Auction(), 1);
   private final List<Viewer> playing = new ArrayList<>();
 
@@ -93,6 +99,49 @@ class WaitingViewersTest {
     rig.run(60_100);
 
     assertThat(viewer.closed).isTrue();
+  }
+
+  @Test
+  void aViewerAtTheEndStaysForAsLongAsItTriesToSaveItsTrace() {
+    fill();
+    Viewer last = playing.getLast();
+    reachTheEnd(last);
+    rig.storesUp = false;
+    byte[] chunk = new TraceChunk(1, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode();
+    for (int tries = 0; tries < 5; tries++) {
+      ask("first");
+      rig.site.receive(last.session, new ViewerMessage.Upload(chunk), rig.nowUs);
+      rig.run(2_000);
+    }
+    assertThat(last.closed).isFalse();
+
+    rig.run(2_300); // Its next bid, 3 s at the end, and the next sweep.
+    assertThat(last.closed).isTrue();
+  }
+
+  @Test
+  void aViewerWhoWaitsForTheShowIsToldOnceWhenItsShowingStarts() {
+    rig.hasShow = false;
+    Viewer viewer = ask("early");
+    rig.site.send(viewer.session, START);
+    rig.run(1_000);
+    assertThat(viewer.got(ShowingStart.class)).containsExactly(START);
+    assertThat(viewer.got(Beat.class)).hasSize(1);
+
+    rig.hasShow = true;
+    rig.run(100);
+    assertThat(viewer.got(ShowingStart.class)).as("and again after its welcome").hasSize(2);
+  }
+
+  @Test
+  void soIsOneWhoWaitsForAPlace() {
+    fill();
+    Viewer viewer = ask("first");
+    rig.site.send(viewer.session, START);
+    rig.site.receive(viewer.session, new ViewerMessage.Start(viewer.session.hello), rig.nowUs);
+
+    assertThat(viewer.got(ShowingStart.class)).containsExactly(START);
+    assertThat(viewer.got(Beat.class)).hasSize(1);
   }
 
   @Test

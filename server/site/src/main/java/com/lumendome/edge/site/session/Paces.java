@@ -66,6 +66,7 @@ public final class Paces {
       session.toldPaceAtUs = nowUs;
       session.outbox.sendNow(session.pace());
     }
+    session.tellStartEarly(nowUs);
   }
 
   /** Uses a pressed viewer's wait, unless the site is short of CPU or network. */

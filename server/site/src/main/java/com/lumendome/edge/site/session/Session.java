@@ -100,6 +100,9 @@ public final class Session {
   /** The pass that the viewer has yet to be sent. It belongs to the connection too. */
   private List<SiteMessage> owedNotices = List.of();
 
+  /** The showing's start that this connection was last told ahead of a welcome. */
+  private @Nullable SiteMessage startToldEarly;
+
   private @Nullable Bid bid;
   private AdmissionState place;
   private Residence residence;
@@ -178,6 +181,7 @@ public final class Session {
     following.pace = pace;
     following.starts = starts;
     following.owedNotices = owedNotices;
+    following.startToldEarly = startToldEarly;
     following.rested = rested || stream != null;
     next = following;
     return following;
@@ -256,6 +260,19 @@ public final class Session {
   void sendOwedPass() {
     owedNotices.stream().filter(SiteMessage.Renewed.class::isInstance).forEach(outbox::sendNow);
     owedNotices = owedNotices.stream().filter(it -> !(it instanceof SiteMessage.Renewed)).toList();
+  }
+
+  /**
+   * By its showing's start, a viewer that is kept waiting knows whether that is a stall. The start
+   * stays owed, since a client may ignore what comes before its welcome.
+   */
+  void tellStartEarly(long nowUs) {
+    for (SiteMessage notice : owedNotices) {
+      if (hedges && notice instanceof SiteMessage.ShowingStart && !notice.equals(startToldEarly)) {
+        startToldEarly = notice;
+        outbox.sendNow(beat(nowUs), notice);
+      }
+    }
   }
 
   /** Takes the viewer's word on its playhead and its link. */
@@ -460,7 +477,12 @@ public final class Session {
     return bid == null ? Pose.FRONT : bid.pose();
   }
 
-  /** Whether its playhead has stood at the show's end since then. */
+  /** Only a viewer with a place can upload, so one whose trace is unsaved has not finished. */
+  public void uploads() {
+    finishedAtUs = Long.MAX_VALUE;
+  }
+
+  /** Whether it has stood at the show's end since then, and has uploaded nothing. */
   public boolean hadFinishedBy(long atUs) {
     return finishedAtUs <= atUs;
   }

@@ -84,6 +84,7 @@ public final class Standbys {
       dismiss(older.session, Reason.IDLE, "this viewer has a newer standby");
     }
     if (held.size() < limit) {
+      session.tellStartEarly(nowUs); // Any later, its beat could cross the next hello.
       answer(session, nowUs);
     } else {
       refused++;
