@@ -1,0 +1,9 @@
+# An origin that goes back to 0.6.0 sells tickets that are refused
+
+**Found by** an independent model tester of the fixes to sites.
+
+**How it showed.** Amid a rolling upgrade, one origin ran this release for a few seconds, and then 0.6.0 again. It was ready, and sold. An upgraded site answered its ticket for a new showing with "the showing has been cancelled", and one that was sold after a revocation with "the ticket has been revoked". Both play if that origin was never upgraded.
+
+**Cause.** `SaleEpochs.precedingSerial` counts every ticket without epochs as sold before the note `epochs-named-by-ORIGIN`, which is made once and never ends. Nothing was restored.
+
+**Open.**
