@@ -1,9 +1,17 @@
-# A large failover stalls the own viewers of a site of several machines
+# A large failover stalled the own viewers of a site of several machines
 
 **Found by** an independent model tester of the core.
 
-**How it showed.** A site with 60 viewers was killed. Its neighbor had three machines, nine viewers and room for 34. In three runs at a byte scale of 0.05 it then held 34, 36 and 48, and three to nine of its own viewers stalled, for 2 to 240 s in all. At 0.2 it held 45, with no such stall within 40 s. With one machine on the same link it held 34, and none of its own stalled. 0.6.0 stalls too.
+**How it showed.** A site with 60 viewers was killed. Its neighbor had three machines, nine viewers and room for 34 in all. It then held up to 48, and its own stalled in three runs of three, once with only 34. One machine on the same link held 34, with no stall. Release 0.6.0 stalls too.
 
-**Cause.** Each machine admits against its siblings' last reports, so in a rush several give the same room away. Also, `SliceTargets` weighs a machine's whole slice by its price, with no bound at its base layers, and a starved machine's price is low. One with 14 of the 48 viewers stayed at 17% of the link for a minute. That probably explains the run with 34 too, whose slices were not recorded.
+**Causes.** A failover comes within the age of the machines' reports, so each gave the same room away. And the keeper weighed a machine's whole slice by its price, so a slice could fall below its base layers. A starved machine's price is low, so it stayed starved.
 
-**Open.**
+**Fix.** A machine assumes that each sibling has admitted as many in the last four ticks as it has itself. The keeper first gives each machine its base layers with a tenth to spare, then what idle machines keep, and only then goes by price.
+
+**Rejected.** To ask the keeper for each place would put a round trip into every join, and a machine that is cut off could admit nobody.
+
+**Cost.** If a rush comes to one machine alone and is larger than that machine's part of the free room, the rest are refused there and try its siblings.
+
+**What stays.** A machine may always take one, so the last place can go to one viewer at each machine at once.
+
+**Tests.** `SiblingsViewersTest.inARushOneMachineOfTwoTakesHalfOfTheRoom` and `LinkLeaseTest.aMachineKeepsItsBaseLayersHoweverLowItsPrice`.

@@ -10,6 +10,6 @@
 
 **Fix.** A full site tells a newcomer that its other machines have no room. Steering moves an unconfirmed viewer only to another site. No player had to change.
 
-**What stays.** Machines learn of each other's viewers once a tick. Those who reach different machines within that tick can all get the last places, and machines that stay cut off from each other each admit as many as their own share of the link carries. To rule that out, each join would have to wait for the keeper, and a cut-off machine could admit nobody.
+**Other causes** of an excess were [a rush](failover-overfills-machines.md) and [a cut](parted-machines-admit-the-line.md).
 
 **Tests.** `WholeSiteStoriesTest.distantNewcomersToAFullSiteDoNotSpendTheirTimeOnItsOtherMachines` and `SiblingsSteeringTest.anUnconfirmedViewerIsSteeredOnlyToAnotherSite`. The earlier story had paths of 20 ms, and so passed.

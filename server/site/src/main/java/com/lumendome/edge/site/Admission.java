@@ -1,5 +1,7 @@
 package com.lumendome.edge.site;
 
+import static com.lumendome.edge.site.link.LinkShare.MAX_BASE_SHARE;
+
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
@@ -28,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * neighbors' own reports bear it out. See journal/viewers-claims.md.
  */
 final class Admission {
-
-  /** Even in overload a tenth of the link stays free, so that newcomers' buffers can fill. */
-  private static final double MAX_BASE_SHARE = 0.9;
 
   /**
    * No site can see that one viewer's path to another is broken, so some are taken on their word.
@@ -68,6 +67,7 @@ final class Admission {
   private final CpuGovernor cpu;
   private final ShardRunner runner;
   private final double usualBaseRate;
+  private final RecentGrowth growth = new RecentGrowth();
   private int capacity;
   private int reserve;
   private int maxUnconfirmed;
@@ -77,7 +77,7 @@ final class Admission {
   private int elsewhere;
 
   /** Kept for the viewers of siblings that have just fallen silent. A failover may use it. */
-  private int unheardViewers;
+  private UnheardDemand unheard = UnheardDemand.NONE;
 
   private double unheardBaseRate;
   private int machines;
@@ -128,15 +128,16 @@ final class Admission {
     resize(LinkShare.whole(config.wireBytesPerSecond(), config.capacity()));
   }
 
+  /** Call it at each tick. */
   void resize(LinkShare share) {
+    growth.tick(roster.size() - guests, baseRate);
     double link = share.link() * LinkBudget.PAYLOAD_SHARE;
     capacity = share.capacity();
     machines = share.machines();
     elsewhere = share.elsewhere().viewers();
     reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
     maxBaseRate = link * MAX_BASE_SHARE - share.elsewhere().baseBytesPerSecond();
-    UnheardDemand unheard = share.unheard();
-    unheardViewers = unheard.viewers();
+    unheard = share.unheard();
     double withinFloors = unheard.floors() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE;
     unheardBaseRate = Math.max(0, unheard.baseBytesPerSecond() - withinFloors);
     double spare = link / usualBaseRate - capacity;
@@ -158,12 +159,20 @@ final class Admission {
    */
   @Nullable AdmissionState admit(
       Session session, Need need, double rate, boolean draining, long nowUs) {
-    if (isOverworked()) {
+    if (isOverworked() || siblingsMayHaveTakenRoomOf(session.viewer, rate)) {
       return null;
     }
     AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
     unserved += place != null && isUnserved(session, place, nowUs) ? 1 : 0;
     return place;
+  }
+
+  private boolean siblingsMayHaveTakenRoomOf(String viewer, double rate) {
+    double theirs = (machines - 1) * growth.ofBaseRate(baseRate);
+    // What is only rounding must not keep a failover from making room.
+    return theirs > rate / 2
+        && !fits(rate + theirs)
+        && !(watch.comesFromSibling(viewer) && fits(unheard.baseBytesPerSecond()));
   }
 
   /** Whether it takes nobody for now, however many places it has. */
@@ -191,9 +200,10 @@ final class Admission {
 
   private @Nullable AdmissionState place(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
+    int rivals = need == Need.NEWCOMER ? growth.ofViewers(roster.size() - guests) : 0;
     // A viewer that moves within the site is counted already, and for a moment twice.
     boolean hasPlace =
-        hasVacancies(1, rate)
+        hasVacancies(1 + (machines - 1) * rivals, rate)
             || (others() <= capacity + reserve / 4 && watch.comesFromSibling(viewer) && fits(rate));
     if (!draining && hasPlace) {
       return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
@@ -242,7 +252,7 @@ final class Admission {
 
   /** How many more newcomers fit. Guests count against none of the site's limits. */
   int ownRoom() {
-    return capacity - others() - unheardViewers;
+    return capacity - others() - unheard.viewers();
   }
 
   /** Books a better figure for a viewer that has no stream yet. False if that does not fit. */

@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
@@ -13,8 +14,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class SiblingsViewersTest {
   private final SiteRig rig = new SiteRig(new Auction());
@@ -36,5 +39,20 @@ class SiblingsViewersTest {
     rig.abilities = Set.of();
     rig.join(20);
     assertThat(rig.site.viewers()).isEqualTo(3 + placesLeft);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NEWCOMER", "LAST_RESORT"})
+  void inARushOneMachineOfTwoTakesHalfOfTheRoom(Hello.Need need) {
+    rig.shareLink(UnheardDemand.NONE);
+    rig.run(12_000);
+    IntStream.range(0, 100).forEach(n -> rig.join("v" + n, need));
+    int atOnce = rig.site.viewers();
+    for (int n = 0; n < 60; n++) {
+      rig.run(25);
+      rig.join("v" + rig.site.viewers(), need);
+    }
+
+    assertThat(atOnce).isGreaterThan(4).isEqualTo(Math.ceilDiv(rig.site.viewers(), 2));
   }
 }

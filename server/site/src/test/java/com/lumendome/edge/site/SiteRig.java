@@ -2,8 +2,11 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
+import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
@@ -353,4 +356,17 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   @Override
   public void expect(int segment, int tile, int level) {}
+
+  /** With an empty sibling. Returns what that is told. */
+  List<LinkDemand> shareLink(UnheardDemand unheard) {
+    List<LinkDemand> told = new ArrayList<>();
+    LinkShare whole = site.linkShare();
+    site.useLink(
+        (_, _, demand, _) -> {
+          told.add(demand);
+          return new LinkShare(
+              whole.link(), true, whole.link(), whole.capacity(), 2, LinkDemand.NONE, unheard);
+        });
+    return told;
+  }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
@@ -32,6 +31,8 @@ class WaitingViewersTest {
 
   private final SiteRig rig = new SiteRig(new Auction(), 1);
   private final List<Viewer> playing = new ArrayList<>();
+
+  private int joinGapMs;
 
   @BeforeEach
   void nameAbilities() {
@@ -242,17 +243,9 @@ class WaitingViewersTest {
     assertThat(playing).filteredOn(viewer -> viewer.closed).containsExactly(playing.getLast());
   }
 
-  /** With an empty sibling. Returns what that is told. */
   private List<LinkDemand> shareTheLink(UnheardDemand unheard) {
-    List<LinkDemand> told = new ArrayList<>();
-    LinkShare whole = rig.site.linkShare();
-    rig.site.useLink(
-        (_, _, demand, _) -> {
-          told.add(demand);
-          return new LinkShare(
-              whole.link(), true, whole.link(), whole.capacity(), 2, LinkDemand.NONE, unheard);
-        });
-    return told;
+    joinGapMs = 125;
+    return rig.shareLink(unheard);
   }
 
   private void reachTheEnd(Viewer viewer) {
@@ -269,6 +262,7 @@ class WaitingViewersTest {
     for (Viewer next = ask("v0"); !isRefused(next); next = ask("v" + playing.size())) {
       next.bidding = true;
       playing.add(next);
+      rig.run(joinGapMs);
     }
     rig.run(12_000);
   }

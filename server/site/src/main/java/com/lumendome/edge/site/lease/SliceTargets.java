@@ -2,6 +2,8 @@ package com.lumendome.edge.site.lease;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.link.LinkShare;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -30,7 +32,7 @@ final class SliceTargets {
   /** Call it once a tick. */
   Map<String, Double> divide(double rate, double idleRate, Map<String, LinkDemand> demands) {
     follow(demands);
-    double least = Math.min(rate / demands.size(), idleRate);
+    ToDoubleFunction<String> least = leastRates(rate, idleRate, demands);
     Map<String, Double> weights = new TreeMap<>();
     demands.forEach(
         (id, demand) ->
@@ -39,14 +41,33 @@ final class SliceTargets {
     double weightLeft = weights.values().stream().mapToDouble(Double::doubleValue).sum();
     double left = rate;
     Map<String, Double> targets = new TreeMap<>();
+    Comparator<Map.Entry<String, Double>> neediestFirst =
+        Comparator.comparingDouble(it -> -least.applyAsDouble(it.getKey()) / it.getValue());
     for (Map.Entry<String, Double> each :
-        weights.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
-      double target = Math.max(least, left * Math.min(1, each.getValue() / weightLeft));
+        weights.entrySet().stream().sorted(neediestFirst).toList()) {
+      double target =
+          Math.max(
+              least.applyAsDouble(each.getKey()), left * Math.min(1, each.getValue() / weightLeft));
       targets.put(each.getKey(), target);
       left -= target;
       weightLeft -= each.getValue();
     }
     return targets;
+  }
+
+  /** Base layers come first, whatever the prices, and then what an idle machine keeps. */
+  private static ToDoubleFunction<String> leastRates(
+      double rate, double idleRate, Map<String, LinkDemand> demands) {
+    ToDoubleFunction<String> base =
+        id ->
+            demands.getOrDefault(id, LinkDemand.NONE).baseBytesPerSecond()
+                / (LinkBudget.PAYLOAD_SHARE * LinkShare.MAX_BASE_SHARE);
+    ToDoubleFunction<String> idle = id -> Math.max(0, idleRate - base.applyAsDouble(id));
+    double bases = demands.keySet().stream().mapToDouble(base).sum();
+    double idles = demands.keySet().stream().mapToDouble(idle).sum();
+    double baseShare = Math.min(1, rate / Math.max(1, bases));
+    double idleShare = Math.clamp((rate - bases) / Math.max(1, idles), 0, 1);
+    return id -> baseShare * base.applyAsDouble(id) + idleShare * idle.applyAsDouble(id);
   }
 
   private void follow(Map<String, LinkDemand> demands) {

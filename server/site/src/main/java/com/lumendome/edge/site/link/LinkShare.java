@@ -18,6 +18,9 @@ public record LinkShare(
     int machines,
     LinkDemand elsewhere,
     UnheardDemand unheard) {
+  /** Even in overload a tenth of the link stays free, so that newcomers' buffers can fill. */
+  public static final double MAX_BASE_SHARE = 0.9;
+
   /** Where no machine has lately fallen silent. */
   public LinkShare(
       double slice, boolean leased, double link, int capacity, int machines, LinkDemand elsewhere) {

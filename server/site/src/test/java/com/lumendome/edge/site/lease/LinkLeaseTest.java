@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.UnheardDemand;
 import java.util.List;
@@ -53,6 +54,17 @@ class LinkLeaseTest {
     assertSlice("b", 0.705, true);
     assertSlice("c", 0.235, true);
     assertThat(rig.share("c").elsewhere().viewers()).isEqualTo(75);
+  }
+
+  @Test
+  void aMachineKeepsItsBaseLayersHoweverLowItsPrice() {
+    start(FOUR);
+    viewers("a", 400, 100);
+    viewers("b", 400, 0);
+    rig.run(10);
+
+    assertThat(rig.share("b").slice() * LinkBudget.PAYLOAD_SHARE).isGreaterThan(1.1 * 400 * 1e5);
+    assertThat(rig.share("a").slice()).isGreaterThanOrEqualTo(rig.share("b").slice() - 1);
   }
 
   @Test
