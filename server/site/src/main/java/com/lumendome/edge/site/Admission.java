@@ -200,11 +200,13 @@ final class Admission {
 
   private @Nullable AdmissionState place(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
-    int rivals = need == Need.NEWCOMER ? growth.ofViewers(roster.size() - guests) : 0;
+    int rivals = (machines - 1) * growth.ofViewers(roster.size() - guests);
+    // Two who come close together are no rush, and must not be refused the last places.
+    int leeway = reserve / 4;
     // A viewer that moves within the site is counted already, and for a moment twice.
     boolean hasPlace =
-        hasVacancies(1 + (machines - 1) * rivals, rate)
-            || (others() <= capacity + reserve / 4 && watch.comesFromSibling(viewer) && fits(rate));
+        hasVacancies(1 + (need == Need.NEWCOMER ? Math.max(0, rivals - leeway) : 0), rate)
+            || (others() <= capacity + leeway && watch.comesFromSibling(viewer) && fits(rate));
     if (!draining && hasPlace) {
       return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
     }
