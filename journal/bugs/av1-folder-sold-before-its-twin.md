@@ -10,4 +10,4 @@
 
 **Not chosen.** Waiting where the catalogue has no H.264 version of the title yet. No device loses anything then, and a catalogue that is rebuilt from storage would drop the AV1 shows that 0.6.0 sold alone.
 
-**Test.** `TwinsIT.aTwinThatIsCopiedInFirstWaitsForH264` and `oneThatWasPublishedToStandAloneDoesNot`.
+**Test.** `TwinsIT.aTwinThatIsCopiedInFirstWaitsForH264`, and the two tests after it.

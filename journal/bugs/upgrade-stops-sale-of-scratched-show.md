@@ -12,4 +12,4 @@
 
 **Cost.** An origin that loses its data folder checks every copy strictly again.
 
-**Test.** `ServedCopyTest.itIsStillSoldAfterTheUpgradeIfItCanPlay`.
+**Test.** `ServedCopyTest.aScratchedShowIsStillSoldAfterTheUpgradeIfItCanPlay`.

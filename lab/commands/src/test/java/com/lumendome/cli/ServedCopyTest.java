@@ -3,16 +3,26 @@ package com.lumendome.cli;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.node.Node;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.files.Folders;
+import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.Publisher;
+import com.lumendome.origin.ShowStorage;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A show on sale that has lost a file. */
+/** What origins and commands say of a stored copy is true. */
 class ServedCopyTest {
   @TempDir Path folder;
   private InProcessCluster club;
@@ -33,7 +43,7 @@ class ServedCopyTest {
   }
 
   @Test
-  void itIsStillSoldAfterTheUpgradeIfItCanPlay() throws IOException {
+  void aScratchedShowIsStillSoldAfterTheUpgradeIfItCanPlay() throws IOException {
     club.stop("origin1");
     // As version 0.6.0 left the origin's folder.
     Folders.delete(club.cluster().settings().data().resolve("origin1/whole-shows"));
@@ -45,6 +55,33 @@ class ServedCopyTest {
     soon(() -> assertThat(club.lumen(3, "ticket", "encore", "ann")).contains("lacks"));
     Files.move(baseLayer, show.resolve("1/0.pack"));
     soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+  }
+
+  @Test
+  void anUnpublishingThatLeavesACopyInDoubtFails() throws IOException {
+    FolderStorage own = new FolderStorage(folder.resolve("own"));
+    String id = new Publisher(own.path()).publish("other", 2, 2, 0.01, _ -> {}).id().toString();
+    // Only the removal finds the copy, as when it arrives during the command.
+    InvocationHandler unlisted =
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("names") ? List.of() : method.invoke(own, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException();
+          }
+        };
+    try (Node origin = new Node(club.file(), "origin2", Role.ORIGIN)) {
+      OriginServer.install(
+          origin,
+          (ShowStorage)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(), new Class<?>[] {ShowStorage.class}, unlisted));
+      origin.start();
+      Origins.awaitCatalogue(origin);
+
+      assertThat(club.lumen(3, "unpublish", id)).contains("keeps a copy of " + id);
+      assertThat(own.path().resolve(id)).exists();
+    }
   }
 
   @Test

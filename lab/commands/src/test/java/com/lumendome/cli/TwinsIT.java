@@ -113,6 +113,24 @@ class TwinsIT {
   }
 
   @Test
+  void keepingAnAv1CopyTakesNoH264VersionOffSaleUnasked() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      club.lumen(0, "publish", "encore", "--seconds=1");
+      String id = showFolder(publish(0, "--codec=av1", "--av1-only")).getFileName().toString();
+      club.start("registrar1", "registrar2", "registrar3");
+      soon(() -> club.lumen(0, "unpublish", id));
+      club.start("origin1");
+      soon(() -> assertThat(club.lumen(0, "shows")).contains("kept off sale"));
+
+      assertThat(club.lumen(2, "publish", id, "--keep")).contains("--av1-only");
+      club.lumen(0, "publish", id, "--keep", "--av1-only");
+
+      soon(() -> assertThat(soldClaims()).contains(id));
+    }
+  }
+
+  @Test
   void aSiteFallsBackFromATwinThatWasLostAfterTheSale() throws Exception {
     InProcess.init(folder);
     Path file = folder.resolve("cluster.yaml");

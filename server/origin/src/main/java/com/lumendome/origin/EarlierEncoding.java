@@ -2,11 +2,13 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -44,6 +46,8 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
         }
       }
       if (stored.isEmpty()) {
+        FilmCoding film = Objects.requireNonNull(entry.film());
+        new FilmNotes(film, film, false).writeTo(copy);
         copy.write("catalog", catalog.encode());
         copy.write("manifest", catalog.manifest().encode());
       }

@@ -107,8 +107,9 @@ final class Unpublisher implements AutoCloseable {
     for (Removal removal : all) {
       if (removal.heldBack) {
         return Optional.of(
-            "keeps a copy of %s off sale, which may be newer than this command; repeat it to delete that"
-                .formatted(removal.id));
+            OriginServer.KEEPS_A_COPY
+                + removal.id
+                + " off sale, which may be newer than this command; repeat it to delete that");
       }
     }
     List<String> kept =

@@ -12,6 +12,7 @@ import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.OriginServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,7 +122,9 @@ public final class UnpublishCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
-    return doubts.isEmpty() ? status : ExitStatus.FAILED;
+    boolean copyLeft =
+        delivery.left().stream().anyMatch(work -> work.contains(OriginServer.KEEPS_A_COPY));
+    return (doubts.isEmpty() && !copyLeft) ? status : ExitStatus.FAILED;
   }
 
   /** Why a running origin may store a version that the catalogue has yet to hear of. */

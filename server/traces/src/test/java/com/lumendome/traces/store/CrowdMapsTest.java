@@ -122,6 +122,26 @@ class CrowdMapsTest {
     assertThat(mapAfter(10, 2)).isEqualTo(expected(5, 0, 90, 2));
   }
 
+  /** The uploads leave no note, as under version 0.6.0. */
+  @Test
+  void chunksThatAStoreFindsAtItsStartStayOutOnceThePrefixAndAllDisksAreGone() {
+    group = new Group(Group.ONE, "", 1);
+    watch("history-", 5, 0, 90);
+    watch("scored", 8, 0, -90);
+    for (String prefix : List.of("history-", "")) {
+      group.mapViewerPrefix = prefix;
+      group.regroup(Group.ONE);
+      group.run(3);
+    }
+
+    for (String store : Group.ONE.getFirst()) {
+      group.restartWith(store, new MemoryStorage());
+      group.run(5);
+    }
+
+    assertThat(mapAfter(10, 2)).isEqualTo(expected(5, 0, 90, 2));
+  }
+
   @Test
   void viewersOfEveryGroupCountAndOneStoreOfEachMayBeDown() {
     group = new Group(Group.TWO, "", 1);

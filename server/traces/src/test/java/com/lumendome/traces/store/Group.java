@@ -65,7 +65,7 @@ final class Group {
 
   private final PriorityQueue<Packet> network =
       new PriorityQueue<>(Comparator.comparingLong(Packet::atUs).thenComparingLong(Packet::order));
-  private final String mapViewerPrefix;
+  String mapViewerPrefix;
   private final Map<String, ProgressWitness> witnesses = new HashMap<>();
 
   /** Where each store runs, if it was moved. Each place has a witness of its own. */
