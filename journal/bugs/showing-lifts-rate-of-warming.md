@@ -1,0 +1,9 @@
+# A showing lifts the `--mbps` of a warming that is under way
+
+**Found by** an independent model tester of the fixes to films, traces and warming.
+
+**How it showed.** A showing was scheduled for just over a day ahead, and its show was warmed with `--mbps 2`. The rate held until 24 hours before the start. The site then fetched the other 92 MB within 6 s.
+
+**Cause,** by reading. `Warmer.startWork` restarts a running job for any later order. The order that a site makes for a showing is dated 24 hours before its start, and has no rate. All sites come to that moment together.
+
+**Open.**
