@@ -67,7 +67,7 @@ public final class NodeLauncher {
   private static final List<String> G1 = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
 
   private static final List<String> SMALL =
-      List.of("-XX:TieredStopAtLevel=1", "-Xms24m", "-XX:ActiveProcessorCount=2");
+      List.of("-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2");
 
   /**
    * On huge pages: a tick is mostly cache and TLB misses. With less inlining the compiler has half
@@ -77,18 +77,29 @@ public final class NodeLauncher {
       List.of(
           "-XX:+UseTransparentHugePages",
           "-XX:+UseCompactObjectHeaders",
-          "-Xms24m",
           "-XX:TrimNativeHeapInterval=5000",
           "-XX:MaxInlineLevel=5",
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
+
+  private static final List<String> GROWING_HEAP = List.of("-Xms24m");
+
+  /**
+   * A pause that copies into untouched pages lasts up to 100 ms in a virtual machine. Unlike -Xms,
+   * the percentage gives way to an operator's lower -Xmx. See journal/bugs/slow-regrants.md.
+   */
+  private static final List<String> WHOLE_HEAP =
+      List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch");
+
+  /** An audience of this size takes the whole heap anyway. */
+  private static final int WHOLE_HEAP_VIEWERS = 1_000;
 
   /** Every branch is compiled, so the first firework undoes none. */
   private static final List<String> EVERY_BRANCH =
       List.of("-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0");
 
   /** On fewer, that work takes the viewers' CPU for a minute. See journal/redirect-storm.md. */
-  private static final int EVERY_BRANCH_CORES = 4;
+  private static final int FULL_SITE_CORES = 4;
 
   /** A pause then lasts about 15 ms. More threads spin while they wait for each other. */
   private static final int VIEWERS_A_COLLECTOR = 500;
@@ -195,9 +206,9 @@ public final class NodeLauncher {
           case ORIGIN -> List.of("-Xms32m", "-Xmx512m", "-XX:MaxDirectMemorySize=2g");
           case REGISTRAR, TRACES ->
               List.of("-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
-          case EDGE -> edgeOptions(cluster, member.id(), nodes);
+          case EDGE -> edgeOptions(cluster, member.id(), nodes, cores);
         });
-    if (large && cores >= EVERY_BRANCH_CORES) {
+    if (large && cores >= FULL_SITE_CORES) {
       options.addAll(EVERY_BRANCH);
     }
     return options;
@@ -208,11 +219,17 @@ public final class NodeLauncher {
         && cluster.site(id).cacheMemoryMb() <= SMALL_CACHE_MB;
   }
 
-  private static List<String> edgeOptions(ClusterFile cluster, String id, List<Member> nodes) {
+  private static List<String> edgeOptions(
+      ClusterFile cluster, String id, List<Member> nodes, int cores) {
     long shareMb = EdgeMemory.shareMb(EdgeMemory.availableMb(), cluster, nodes, id);
     EdgeMemory memory = EdgeMemory.within(shareMb, cluster, id);
     List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
-
+    boolean fullSize =
+        !isSmallEdge(cluster, id)
+            && cluster.site(id).viewers() >= WHOLE_HEAP_VIEWERS
+            && cores >= FULL_SITE_CORES;
+    boolean alone = nodes.stream().filter(node -> node.role() == Role.EDGE).count() == 1;
+    options.addAll(fullSize && alone ? WHOLE_HEAP : GROWING_HEAP);
     options.add("-Xmx" + memory.heapMb() + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);

@@ -43,6 +43,18 @@ class EdgeMemoryTest {
   }
 
   @Test
+  void aFullSizeEdgeWithAMachineOfItsOwnTouchesItsWholeHeapBeforeViewersCome() {
+    Path file = Path.of("cluster.yaml");
+
+    assertThat(NodeLauncher.commandOn(4, cluster, file, "s1"))
+        .contains("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch")
+        .noneMatch(option -> option.startsWith("-Xms"));
+    assertThat(NodeLauncher.commandOn(3, cluster, file, "s1")).contains("-Xms24m");
+    assertThat(NodeLauncher.commandAmong(cluster.members(), cluster, file, "s1"))
+        .contains("-Xms24m");
+  }
+
+  @Test
   void edgesOnOneMachineShareWhatTheOtherNodesLeave() {
     assertThat(EdgeMemory.shareMb(4_096, cluster, cluster.members(), "s1"))
         .isEqualTo((4_096 - 8 * 160) / 2);

@@ -170,7 +170,7 @@ public final class EdgeServer {
         new TickPriority(
             Runtime.getRuntime().availableProcessors(),
             nice -> {
-              TickPriority.setForSite(nice, shards.width());
+              TickPriority.setForSite(nice);
               port.onServingThreads(() -> ThreadPriority.set(nice));
             });
     driver.direct(

@@ -11,7 +11,7 @@ import java.util.function.IntSupplier;
 /**
  * Grows the heap with the audience. The collector would fill a whole heap with garbage even for
  * three viewers, and grow a small one too late for a crowd. It never shrinks: a site that has been
- * full once will be full again.
+ * full once will be full again. It finds nothing to do at an edge that began with its whole heap.
  */
 final class HeapTarget implements AutoCloseable {
   private static final String FREE_PERCENT = "MinHeapFreeRatio";

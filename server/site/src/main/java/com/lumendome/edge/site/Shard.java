@@ -40,6 +40,7 @@ final class Shard {
     dueBase.clear();
     midTile.clear();
     filler.startTick();
+    shared.counts().startTick();
     shared.agenda().open(nowUs);
     for (Session session : visited()) {
       if (session.stream() == null) {

@@ -13,8 +13,8 @@ public final class TickPriority {
   /** Three times another thread's share of a core. */
   private static final int NICE = -5;
 
-  /** All shards wait while the site's thread has no core. */
-  private static final int SHARDED_SITE_NICE = -15;
+  /** Every viewer waits while the site's thread has no core, so it goes before the writers too. */
+  private static final int SITE_NICE = -15;
 
   private static final int AMPLE_CORES = 4;
 
@@ -29,10 +29,10 @@ public final class TickPriority {
   }
 
   /** On the site's thread, which keeps the usual value if the system allows it no more. */
-  public static void setForSite(int nice, int shards) {
+  public static void setForSite(int nice) {
     ThreadPriority.set(nice);
-    if (nice < 0 && shards > 1) {
-      ThreadPriority.set(SHARDED_SITE_NICE);
+    if (nice < 0) {
+      ThreadPriority.set(SITE_NICE);
     }
   }
 

@@ -385,7 +385,8 @@ public final class Session {
     if (seat != null && tick.leaseIsLost()) {
       latest = Standing.CUT_OFF;
     } else if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
-      latest = Standing.SEATED;
+      boolean enters = standing == Standing.SEATED || site.counts().tickSeatsMore();
+      latest = enters ? Standing.SEATED : Standing.WAITING;
     } else if (seat != null && seat.unreachable(nowUs)) {
       latest = Standing.CUT_OFF;
     }
