@@ -182,7 +182,7 @@ public final class ShowingOffice {
             .truncatedTo(ChronoUnit.MILLIS)
             .equals(Instant.ofEpochMilli(earlier.startMs()))
         && access.log().part(ShowCatalogue.KIND).named(String.valueOf(plan.show)).stream()
-            .anyMatch(version -> version.id().equals(earlier.show()));
+            .anyMatch(version -> version.sellable() && version.id().equals(earlier.show()));
   }
 
   /** A showing that was scheduled after the command began is not the one that it means. */

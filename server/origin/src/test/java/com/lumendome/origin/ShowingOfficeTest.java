@@ -97,6 +97,15 @@ class ShowingOfficeTest {
   }
 
   @Test
+  void aRepeatDoesNotConfirmAPrivateShowingWhoseShowIsUnpublished() throws IOException {
+    Instant start = Instant.now().plusSeconds(900);
+    schedulePrivate("encore", start);
+    rig.unpublish(show);
+
+    assertThatThrownBy(() -> schedulePrivate("encore", start)).hasMessageContaining("no show has");
+  }
+
+  @Test
   void aLobbyLeavesTimeToDial() throws IOException {
     assertThatThrownBy(() -> schedule("origin1", "", 900, 4)).hasMessageContaining("5 to 7200 s");
     assertThat(schedule("origin1", "", 900, 5).lobbyS()).isEqualTo(5);
