@@ -4,6 +4,6 @@
 
 **`BrowserVideoIT`.** Run again on two cores, its test of a site's crash saw sharp frames of two segments in 40 s, and needs three. Ten JVMs, Chromium's drawing in software and the test's own comparison of pixels left the page 9 of 20 frames a second. A device that slow drops sharp tiles by design. The class judges deadlines, with sound within 80 ms, and lacked the tag `alone` that such tests have. It has that now, as does `StereoShowIT`, which asks the same of two eyes. No assertion changed.
 
-**`BrowserMessagesIT`.** The failure was not reproduced. One test encoded 8 s of AV1, which took 121 s of its 180 on a faster day, and the class ran 80 s longer than usual when it failed. The film is now 1 s, repeated for 8, and that test takes 40 s.
+**`BrowserMessagesIT`.** There are two likely causes. Beside a busy loop, one test reloaded the page as a showing ended, before the page had noted that. It then played only the last moment, which the test missed, so it now waits for the note. Another test encoded 8 s of AV1, which took 121 s of its 180 on a faster day, and the class ran 80 s longer than usual when it failed. The film is now 1 s, repeated for 8, and that test takes 40 s.
 
 **`DashboardNetworkIT`.** It expected "went silent, with 4 viewers", and the page said 3. A record of the rows showed that players do leave a cold site and come back: s2 had 3, and then 4. The test now takes the count that s2's row last showed, and demands the same of the event and of the neighbors' counts of those they took in.

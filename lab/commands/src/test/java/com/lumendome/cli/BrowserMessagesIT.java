@@ -140,6 +140,8 @@ class BrowserMessagesIT {
     leave();
     openShowing("past", "--in-s=1");
     browser.awaitText("#notice", "^This showing is over. You can replay it");
+    // Until the page has noted the end, a reload goes on from the last second.
+    browser.awaitTrue("document.body.dataset.state === 'ended' && history.state.positionMs === 0");
     browser.driver.navigate().refresh();
     browser.awaitText("body[data-state=playing] #notice", "^This showing is over");
     browser.awaitTrue("!seek.disabled");
