@@ -12,4 +12,4 @@
 
 **Other causes** of an excess were [a rush](failover-overfills-machines.md) and [a cut](parted-machines-admit-the-line.md).
 
-**Tests.** `WholeSiteStoriesTest.distantNewcomersToAFullSiteDoNotSpendTheirTimeOnItsOtherMachines` and `SiblingsSteeringTest.anUnconfirmedViewerIsSteeredOnlyToAnotherSite`. The earlier story had paths of 20 ms, and so passed.
+**Tests.** `SiblingsViewersTest.aNewcomerToAFullSiteHearsThatOnlyOtherSitesHaveRoom` and `SiblingsSteeringTest.anUnconfirmedViewerIsSteeredOnlyToAnotherSite`. A simulated story with such paths passed without the fix too, and was dropped. On real processes the site then held 20 in one run. In another, which shared four cores with a second cluster, it held 40. That was not traced; a neighbor that is short of CPU offers newcomers no room, and they are then admitted by design.

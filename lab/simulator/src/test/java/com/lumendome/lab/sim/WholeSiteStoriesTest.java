@@ -20,29 +20,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WholeSiteStoriesTest {
   private static final Assets ASSETS = new Assets();
 
-  private static final String FULL_SITE =
-      """
-      sites:
-        - {id: oslo, link_mbps: 100, neighbors: [bergen], edges: 3, detour_ms: {bergen: 150}}
-        - {id: bergen, link_mbps: 150, neighbors: [oslo]}
-      """;
-
   @TempDir Path folder;
-  private int roundTripMs = 20;
 
   @Test
   void steeringEvensTheMachinesOutAndFreesNoPlace() throws IOException {
-    Map<String, Integer> viewers = play(FULL_SITE, 46, 0.4);
+    Map<String, Integer> viewers =
+        play(
+            """
+        sites:
+          - {id: oslo, link_mbps: 100, neighbors: [bergen], edges: 3, detour_ms: {bergen: 150}}
+          - {id: bergen, link_mbps: 150, neighbors: [oslo]}
+        """,
+            46,
+            0.4);
 
     assertThat(sumAt("oslo", viewers)).isBetween(18, 20);
     assertThat(List.of("oslo-1", "oslo-2", "oslo-3"))
         .allSatisfy(id -> assertThat(viewers.get(id)).isBetween(5, 9));
-  }
-
-  @Test
-  void distantNewcomersToAFullSiteDoNotSpendTheirTimeOnItsOtherMachines() throws IOException {
-    roundTripMs = 40;
-    assertThat(sumAt("oslo", play(FULL_SITE, 46, 0.4))).isBetween(18, 20);
   }
 
   @ParameterizedTest
@@ -96,9 +90,7 @@ class WholeSiteStoriesTest {
     StringBuilder csv =
         new StringBuilder("viewer,site,show,join_s,start_s,watch_s,link_mbps,rtt_ms,trace\n");
     for (int n = 0; n < names.size(); n++) {
-      csv.append(
-          "%s,oslo,encore,%s,0,60,50,%d,head.csv%n"
-              .formatted(names.get(n), 2 + n * gapS, roundTripMs));
+      csv.append("%s,oslo,encore,%s,0,60,50,20,head.csv%n".formatted(names.get(n), 2 + n * gapS));
     }
     Files.writeString(folder.resolve("viewers.csv"), csv);
     Files.writeString(folder.resolve("head.csv"), "t_ms,yaw_deg,pitch_deg\n0,0,0\n60000,90,10\n");

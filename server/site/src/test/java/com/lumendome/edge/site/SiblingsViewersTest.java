@@ -10,11 +10,13 @@ import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage.Neighbors;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -54,5 +56,19 @@ class SiblingsViewersTest {
     }
 
     assertThat(atOnce).isGreaterThan(4).isEqualTo(Math.ceilDiv(rig.site.viewers(), 2));
+  }
+
+  @Test
+  void aNewcomerToAFullSiteHearsThatOnlyOtherSitesHaveRoom() {
+    rig.site.neighbors(Map.of("sibling", "ws://sibling", "s2", "ws://s2"));
+    rig.site.siblings(List.of("sibling"));
+    rig.run(150);
+    IntStream.range(0, 10).forEach(n -> rig.join("v" + n, Hello.Need.NEWCOMER));
+
+    Neighbors told = rig.join("late", Hello.Need.NEWCOMER).got(Neighbors.class).getLast();
+
+    assertThat(told.sites())
+        .extracting(it -> it.address() + " " + it.room())
+        .containsOnly("ws://sibling 0", "ws://s2 1");
   }
 }
