@@ -14,6 +14,6 @@
 
 **Cost.** If a rush comes to one machine alone and is larger than that machine's part of the free room, the rest are refused there and try its siblings.
 
-**What stays.** A machine may always take one, so the last place can go to one viewer at each machine at once.
+**A second.** At first each machine could still give the last place away. The site then held 36, and its own stalled for 22 s. Now a machine also leaves one place for each sibling with a lower id, which makes the sum exact: 34, with no stall, in one run.
 
-**Tests.** `SiblingsViewersTest.inARushOneMachineOfTwoTakesHalfOfTheRoom` and `LinkLeaseTest.aMachineKeepsItsBaseLayersHoweverLowItsPrice`.
+**Tests.** `SiblingsViewersTest.inARushOneMachineOfTwoTakesHalfOfTheRoom`, `aMachineLeavesAPlaceForEachSiblingBeforeIt` and `LinkLeaseTest.aMachineKeepsItsBaseLayersHoweverLowItsPrice`.

@@ -61,6 +61,7 @@ final class Admission {
   /** So a few of their places may stay booked until the next review. */
   private static final int UNCOUNTED_ONE_IN = 200;
 
+  private final String self;
   private final Roster roster;
   private final NeighborWatch watch;
   private final Capacity figure;
@@ -119,6 +120,7 @@ final class Admission {
       Capacity figure,
       CpuGovernor cpu,
       ShardRunner runner) {
+    self = config.id();
     this.runner = runner;
     this.figure = figure;
     this.cpu = cpu;
@@ -159,7 +161,7 @@ final class Admission {
    */
   @Nullable AdmissionState admit(
       Session session, Need need, double rate, boolean draining, long nowUs) {
-    if (isOverworked() || siblingsMayHaveTakenRoomOf(session.viewer, rate)) {
+    if (isOverworked()) {
       return null;
     }
     AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
@@ -167,11 +169,18 @@ final class Admission {
     return place;
   }
 
-  private boolean siblingsMayHaveTakenRoomOf(String viewer, double rate) {
-    double theirs = (machines - 1) * growth.ofBaseRate(baseRate);
-    // What is only rounding must not keep a failover from making room.
-    return theirs > rate / 2
-        && !fits(rate + theirs)
+  /**
+   * The machines deal the free room out in turn, by their ids, so together they take no more than
+   * there is, even before they hear of each other's viewers.
+   */
+  boolean siblingsMayHaveTakenRoomOf(String viewer, double rate) {
+    // Where there is no room, a failover makes its own.
+    if (machines == 1 || !fits(rate)) {
+      return false;
+    }
+    double theirs =
+        (machines - 1) * growth.ofBaseRate(baseRate) + watch.siblingsBefore(self) * rate;
+    return !fits(rate + theirs)
         && !(watch.comesFromSibling(viewer) && fits(unheard.baseBytesPerSecond()));
   }
 

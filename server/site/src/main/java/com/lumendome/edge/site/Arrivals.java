@@ -116,7 +116,9 @@ final class Arrivals {
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
     AdmissionState place = null;
-    if (line.letsPass(session.viewer, rate, nowUs)) {
+    boolean promised = line.keepsPlaceOf(session.viewer) || session.hello.can(Ability.INVITED);
+    if (line.letsPass(session.viewer, rate, nowUs)
+        && (promised || !admission.siblingsMayHaveTakenRoomOf(session.viewer, rate))) {
       // A reloaded page does not know on what ground it had its place.
       Need need =
           line.keepsPlaceOf(session.viewer) && !draining ? Need.LAST_RESORT : session.hello.need();

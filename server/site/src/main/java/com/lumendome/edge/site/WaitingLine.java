@@ -150,7 +150,9 @@ final class WaitingLine {
     calledBaseRate = 0;
     for (Iterator<Waiter> waiters = line.values().iterator(); waiters.hasNext(); ) {
       Waiter next = waiters.next();
-      if (!admission.hasPlaces(called + 1, calledBaseRate + next.baseRate)) {
+      double rate = calledBaseRate + next.baseRate;
+      if (!admission.hasPlaces(called + 1, rate)
+          || (!next.hadPlace && admission.siblingsMayHaveTakenRoomOf(next.refused.viewer, rate))) {
         return;
       }
       if (next.isGone(nowUs) || watch.servedByWellSite(next.refused.viewer)) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.link.UnheardDemand;
+import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,5 +73,28 @@ class SiblingsViewersTest {
     assertThat(told.sites())
         .extracting(it -> it.address() + " " + it.room())
         .containsOnly("ws://sibling 0", "ws://s2 1");
+  }
+
+  @Test
+  void aMachineLeavesAPlaceForEachSiblingBeforeIt() {
+    // Two places are kept for a failover in any case.
+    assertThat(mostViewersBeside("s0a", "s0b", "s0c"))
+        .isEqualTo(mostViewersBeside("s2", "s3", "s4") - 1);
+  }
+
+  private static int mostViewersBeside(String... siblings) {
+    SiteRig machine = new SiteRig(new Auction());
+    machine.site.neighbors(
+        Stream.of(siblings).collect(Collectors.toMap(id -> id, id -> "ws://" + id)));
+    machine.site.siblings(List.of(siblings));
+    machine.shareLink(UnheardDemand.NONE);
+    machine.run(12_000);
+    for (int n = 0; n < 100; n++) {
+      byte[] own = machine.toNeighbors.stream().filter(NeighborWatch::handles).toList().getLast();
+      Stream.of(siblings).forEach(id -> machine.site.receive(id, own, machine.nowUs));
+      machine.run(25);
+      machine.join("v" + machine.site.viewers(), Hello.Need.LAST_RESORT);
+    }
+    return machine.site.viewers();
   }
 }

@@ -255,6 +255,13 @@ public final class NeighborWatch {
     return !siblings.isEmpty() && lateSitesOf(viewer).stream().anyMatch(siblings::contains);
   }
 
+  /** How many other machines of the site are well, and have a lower id than this. */
+  public long siblingsBefore(String self) {
+    return siblings.stream()
+        .filter(id -> id.compareTo(self) < 0 && !anyInTrouble(List.of(id)))
+        .count();
+  }
+
   public boolean anyInTrouble(List<String> ids) {
     return ids.stream().map(sites::get).anyMatch(site -> site == null || !site.well());
   }
