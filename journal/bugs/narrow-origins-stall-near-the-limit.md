@@ -23,6 +23,20 @@ The plain bucket was traced once, with all nodes and players on two cores, where
 The second had been fetching ahead from then on, yet its viewers lost most, at 1.4 to 1.8 s each. So the likely cause there is processes that start short of CPU, and not the bucket.
 One run on six cores stalled for 0.3 s in all. Only the first site's four viewers did, by up to 0.15 s each.
 
+**Tried.** In a log of the simulated rush, a base layer that an origin could send in 0.4 s took 1.0 to 2.3 s, since two or three shared its link and lost packets. Few were sent twice. So a patch made one site the fleet's owner of all base layers, and had it start them in the order of their deadlines. These are means over seeds 7 to 14 of the test's scenario.
+
+| Who orders the fetches | Stalled, s | Worst seed, s |
+|---|---|---|
+| Nobody | 10.7 | 15.7 |
+| One site, with one at a time for each origin | 34.7 | 42.4 |
+| One site, at 85% of the rate that its samples show | 5.5 | 8.2 |
+| The same, at 100% | 18.0 | 50.4 |
+| The same, at 115% | 37.2 | 73.4 |
+| The origins, with `link_mbps` | 0.8 | 3.4 |
+
+One at a time probably leaves the link idle for each request's round trips. Pacing halves the stalls at best, and an error of 15% in the rate makes them far worse, so none of it was kept. Even origins that know their rate stalled for over 0.05 s in 19 of 32 seeds. With twice the base layers' rate and no `link_mbps`, 5 of 32 seeds did, for up to 0.7 s.
+[Renewing stale deadlines](fetch-keeps-stale-deadline.md) cannot help, since these origins have no queue.
+
 **Not tried.** A site could keep what has come of an answer that it gives up. An origin could learn its rate from the delays that sites see.
 
 **Test.** `NarrowOriginsTest.norWhenAllJoinInOneSecond` is marked as a known bug.

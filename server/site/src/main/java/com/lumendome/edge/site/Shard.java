@@ -59,6 +59,7 @@ final class Shard {
     }
     stream.beforeClearing();
     if (base.isDue(stream, nowUs)) {
+      base.hurryFetchAfterLoss(stream, nowUs);
       dueBase.add(stream);
     } else {
       filler.consider(stream, nowUs);

@@ -147,7 +147,7 @@ public final class Site implements PeerMachine {
     admission = new Admission(config, roster, watch, capacity, cpu, ports.runner());
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
-    base = new BaseSchedule(budget);
+    base = new BaseSchedule(budget, viewer -> watch.anyInTrouble(watch.lateSitesOf(viewer)));
     List<Allocator> allocators = ports.allocator().shards(ports.runner().width());
     shards = new Shards(allocators.stream().map(this::newShard).toList(), ports.runner());
     clearing =

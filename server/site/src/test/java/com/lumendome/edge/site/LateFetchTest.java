@@ -13,7 +13,6 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Slowness;
-import com.lumendome.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -52,20 +51,31 @@ class LateFetchTest {
   }
 
   @Test
-  @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "since the crash")
   void alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds() {
     rig.fetched = (_, slackUs) -> slackUs <= 2_000_000;
     assertFedAfterANeighborCrashes();
   }
 
+  @Test
+  void butItPassesNobodyThereIfTheLostSiteDidNotHaveIt() {
+    rig.fetched = (_, slackUs) -> slackUs <= 2_000_000;
+    crashNeighborOf("bob");
+
+    assertThat(viewer.got(BasePiece.class)).isEmpty();
+  }
+
   private void assertFedAfterANeighborCrashes() {
+    crashNeighborOf("ann");
+
+    assertThat(viewer.got(BasePiece.class)).as("base layer since the crash").isNotEmpty();
+  }
+
+  private void crashNeighborOf(String itsViewer) {
     rig.site.neighbors(Map.of("s2", "ws://s2"));
     SiteReport last =
-        SiteReport.of(Condition.WELL, new Offer(Room.NEWCOMERS, 4, 20), List.of("ann"));
+        SiteReport.of(Condition.WELL, new Offer(Room.NEWCOMERS, 4, 20), List.of(itsViewer));
     rig.site.receive("s2", last.encode(), rig.nowUs);
     viewer.received.clear();
     rig.run(3_000);
-
-    assertThat(viewer.got(BasePiece.class)).as("base layer since the crash").isNotEmpty();
   }
 }

@@ -39,8 +39,10 @@ class ThroughOwnersTest {
         .isEqualTo(Pieces.between(Pieces.piece(0, 1), Pieces.piece(71, 1)).numbers());
   }
 
-  @Test
-  void aLoneViewerSharesTheCopyOfACrowdThatItsSiteHasHeardOf() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneViewerSharesTheCopyOfACrowdThatItsSiteHasHeardOf(boolean hasStore) {
+    rig.cache.useStores(hasStore ? List.of("store") : List.of(), 0);
     letTheNeighborOwnAll();
     rig.soon(() -> rig.open().tile(3, 8, 1));
     assertThat(tiles(rig.neighbor.asked)).isEmpty();

@@ -6,6 +6,7 @@ import com.lumendome.media.Grid;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** Sends the base layer that is due, by earliest deadline over all of a site's shards. */
 public final class BaseSchedule {
@@ -47,9 +48,12 @@ public final class BaseSchedule {
   private static final int INDEX_BITS = 24;
 
   private final LinkBudget budget;
+  private final Predicate<String> hasLostASite;
   private long feedsAllUntilUs = Long.MIN_VALUE;
 
-  public BaseSchedule(LinkBudget budget) {
+  /** {@code hasLostASite} takes a viewer, and any shard may ask it. */
+  public BaseSchedule(LinkBudget budget, Predicate<String> hasLostASite) {
+    this.hasLostASite = hasLostASite;
     this.budget = budget;
   }
 
@@ -64,8 +68,23 @@ public final class BaseSchedule {
 
   /** Any shard may ask. */
   public boolean isDue(MediaSession stream, long nowUs) {
-    boolean unfed = nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
-    return stream.baseWanted() > 0 && (dueInUs(stream) <= 0 || unfed) && stream.mayDrawDueBase();
+    return stream.baseWanted() > 0
+        && (dueInUs(stream) <= 0 || isUnfed(stream, nowUs))
+        && stream.mayDrawDueBase();
+  }
+
+  /**
+   * Crowded sources go by deadlines, and would keep a full buffer's next segment waiting for over 3
+   * s. To hurry it for all viewers would put them before those who are about to stall.
+   */
+  public void hurryFetchAfterLoss(MediaSession stream, long nowUs) {
+    if (isUnfed(stream, nowUs) && stream.lacksBaseAtSite() && hasLostASite.test(stream.viewer())) {
+      stream.fetchBaseAtOnce();
+    }
+  }
+
+  private boolean isUnfed(MediaSession stream, long nowUs) {
+    return nowUs < feedsAllUntilUs && stream.unfedUs() >= MAX_UNFED_US;
   }
 
   /**

@@ -44,6 +44,7 @@ public final class MediaSession implements Bidder {
   private long standingAtUs = Long.MIN_VALUE;
   private long nowUs;
   private int fedTo = -1;
+  private int hurried = -1;
   private long fedAtUs;
   private long putOffUntilUs = Long.MIN_VALUE;
   private boolean dueBaseOnly;
@@ -168,10 +169,21 @@ public final class MediaSession implements Bidder {
 
   /** Whether the viewer is running short, and its next base layer is not at the site. */
   boolean awaitsFetch() {
-    return needsBase() && baseSlackUs() < SHORT_US && !show.hasBase(base.next(), Long.MAX_VALUE);
+    return needsBase() && baseSlackUs() < SHORT_US && lacksBaseAtSite();
+  }
+
+  boolean lacksBaseAtSite() {
+    return !show.hasBase(base.next(), Long.MAX_VALUE);
+  }
+
+  void fetchBaseAtOnce() {
+    hurried = base.next();
   }
 
   private long fetchSlackUs() {
+    if (base.next() == hurried) {
+      return Math.min(0, baseSlackUs());
+    }
     // A newcomer waits for its first piece. For a viewer with a full buffer, it proves the site.
     return base.started() ? baseSlackUs() : Math.clamp(baseSlackUs() - PROOF_US, 0, PROOF_US);
   }
