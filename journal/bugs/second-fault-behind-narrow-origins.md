@@ -9,7 +9,9 @@ Of 16 draws of chance, the first miss came in one and the second in two.
 | 140,005,790 | The viewer's site is cut off again and again, and so is its standby later. Both say that their sources are crowded, which the player believes until 0.86 s are left. The sites that it then dials are cold, on slow cores and 148 ms from the origin. Their first byte comes 1.1 s after the first welcome, and the base layer is 0.55 s late |
 
 **Cause of the first.** After a loss nearby, a site sends every viewer a segment at least every 2 s. But it fetches that segment by the viewer's own deadline, and a crowded origin serves the earliest first.
-To hurry these fetches would put all viewers with full buffers before those who are about to stall, just when a failover adds to the queue. It was not tried.
+To hurry these fetches would put all viewers with full buffers before those who are about to stall, just when a failover adds to the queue.
+
+**Fix of the first.** The site hurries that fetch only for viewers whom the lost site had lately named as its own. If the request is already waiting at an origin, [it is renewed](fetch-keeps-stale-deadline.md). Those viewers pass others at the origins once every 2 s, while the failover lasts.
 
 **Cause of the second.** A cut of under a second is over before a site knows of it, so it cannot tell lost requests from a queue. The player's [last ask](crowded-site-is-believed.md) leaves time for a standby, but not for a dial and a cold fetch. No fix was tried.
 
