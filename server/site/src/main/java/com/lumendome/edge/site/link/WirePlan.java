@@ -23,7 +23,7 @@ public final class WirePlan {
   /** TCP's timing is foreseen only roughly, so a burst that it paces takes a little more room. */
   private static final double DOUBT_FACTOR = 1.01;
 
-  /** A burst that must wait for its window to grow is foreseen less well still. */
+  /** A burst of over half a window may make that window grow, and is foreseen less well still. */
   private static final double SLOW_START_DOUBT = 1.25;
 
   /** Slow start sends 31 windows in as many rounds. */
@@ -67,7 +67,7 @@ public final class WirePlan {
     long from = slot;
     double windowBytes = (double) tcp.windowBytes();
     double pace = tcp.pacingBytesPerSecond();
-    double doubt = leftBytes > windowBytes ? SLOW_START_DOUBT : 1;
+    double doubt = leftBytes > windowBytes / 2 ? SLOW_START_DOUBT : 1;
     for (int round = 1; leftBytes > 0; round++) {
       double bytes = round == MAX_ROUNDS ? leftBytes : Math.min(leftBytes, windowBytes);
       long after = book(from, doubt * bytes, doubt * pace);

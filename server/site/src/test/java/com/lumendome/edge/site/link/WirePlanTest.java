@@ -1,5 +1,7 @@
 package com.lumendome.edge.site.link;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
@@ -23,6 +25,15 @@ class WirePlanTest {
 
     assertThat(IntStream.range(0, 5).mapToLong(_ -> place(250_000, tcp)))
         .containsExactly(0L, 0L, 0L, 0L, 10_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"520000, true", "500000, false"})
+  void burstsOfOverHalfAWindowTakeMoreOfTheWire(long windowBytes, boolean fiveFit) {
+    TcpState tcp = new TcpState(0, 0, 0, 40_000, 40_000, false, 20e6, windowBytes, 0);
+    IntStream.range(0, 4).forEach(_ -> place(250_000, tcp));
+
+    assertThat(place(250_000, tcp) == 0).isEqualTo(fiveFit);
   }
 
   @Test
