@@ -2,12 +2,10 @@ package com.lumendome.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
-import com.lumendome.lab.sim.SimulationSettings;
 import com.lumendome.media.Grid;
 import com.lumendome.node.files.Folders;
 import com.lumendome.testing.KnownBug;
@@ -91,8 +89,6 @@ class LateStartsTest {
   private int lateDraws(long seed, int draws, boolean statedRate) throws IOException {
     Trial trial = Trial.of(seed);
     Scenario own = trial.scenario();
-    SimulationSettings settings =
-        new SimulationSettings(new LumenPolicy(), 1, 1, trial.weather(), trial.antics());
     OriginLink link = own.backend().originLink();
     Scenario.Backend backend =
         new Scenario.Backend(
@@ -103,21 +99,8 @@ class LateStartsTest {
     Assets assets = new Assets();
     int late = 0;
     for (int draw = 0; draw < draws; draw++) {
-      Scenario drawn =
-          new Scenario(
-              own.name(),
-              own.seed() + draw,
-              own.durationUs(),
-              own.byteScale(),
-              own.shows(),
-              own.sites(),
-              own.viewers(),
-              own.faults(),
-              backend,
-              own.steering(),
-              own.headset());
       Path record = folder.resolve(seed + "-" + draw);
-      Simulation.Checked result = new Simulation(drawn, settings, assets).check(record);
+      Simulation.Checked result = Draws.of(trial, draw, backend, assets).check(record);
       List<String> objections = trial.objections(result);
       assertThat(objections).as("seed %d, draw %d", seed, draw).allMatch(it -> isAtAStart(it, own));
       assertThat(result.verdict().promises().get("base_deadline").violations())
