@@ -21,7 +21,7 @@ So the rules for slow, busy and dead owners hold for it, it fetches what it lack
 | Step | Stalled, s | Slowest to resume, s |
 |---|---|---|
 | As it was | 148.5 | 7.0 |
-| Gossip counts base layers, and [stale deadlines](fetch-keeps-stale-deadline.md) are renewed | 149.0 | 7.0 |
+| Gossip [counts base layers](site-with-only-base-layers-is-overlooked.md), and [stale deadlines](fetch-keeps-stale-deadline.md) are renewed | 149.0 | 7.0 |
 | Catalogs come from sites too, and a site that has asked for its share takes the origins for narrow | 36.3 | 6.7 |
 | A second site that has the show stands in for a dead one, and catalogs go through owners | 19.1 | 6.1 |
 | A refusal does not keep others from what a site has, and a share is 0.2 s of the origins' rate, not 0.5 | 0.6 | 2.2 |
@@ -36,6 +36,6 @@ With a patch that gave the sites what placement would have, nobody stalled even 
 
 **Cost.** `worst5_db` falls from 31.3 to 29.9, probably because viewers who stalled now play the base layer. Behind narrow origins, a show that was deleted from the origins' folders by hand can still be opened from another site's copy.
 
-**Limits.** Gossip counts sharp tiles, so a site that has only the base layers is asked only if it is an owner; the table was taken while gossip counted base layers. If no living site has the show, the origins must still carry all that the owners lack. Sharp tiles are not fetched this way, so these viewers' picture stays blurred.
+**Limits.** If no living site has the show, the origins must still carry all that the owners lack. Sharp tiles are not fetched this way, so these viewers' picture stays blurred.
 
 **Test.** `LostRegionFillTest`, and eight in `ThroughOwnersTest`.

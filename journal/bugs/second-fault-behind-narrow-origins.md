@@ -11,8 +11,8 @@ Of 16 draws of chance, the first miss came in one and the second in two.
 **Cause of the first.** After a loss nearby, a site sends every viewer a segment at least every 2 s. But it fetches that segment by the viewer's own deadline, and a crowded origin serves the earliest first.
 To hurry these fetches would put all viewers with full buffers before those who are about to stall, just when a failover adds to the queue.
 
-**Fix of the first.** The site hurries that fetch only for viewers whom the lost site had lately named as its own. If the request is already waiting at an origin, [it is renewed](fetch-keeps-stale-deadline.md). Those viewers pass others at the origins once every 2 s, while the failover lasts.
+**Fix of the first.** The site hurries that fetch only for viewers whom the lost site had lately named as its own. If the request is already waiting at an origin, [it is renewed](fetch-keeps-stale-deadline.md). Those viewers pass others at the origins once every 2 s, while the failover lasts. That is not the whole cure: of 16 draws, two had resumed late, after 3.8 and 4.1 s, and one still does, after 3.3 s. It was not traced.
 
 **Cause of the second.** A cut of under a second is over before a site knows of it, so it cannot tell lost requests from a queue. The player's [last ask](crowded-site-is-believed.md) leaves time for a standby, but not for a dial and a cold fetch. No fix was tried.
 
-**Test.** `LateFetchTest.alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds` is expected to fail, and shows the first. Only its seed shows the second.
+**Test.** `LateFetchTest.alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds` shows the fix of the first. `SecondFaultTest` is expected to fail, and plays the second schedule. A base layer was late in 11 of its 16 draws, some of them at a start, by up to 0.63 s. Just before these fixes it was 12 of 16, and why that is more than the 2 above is not known.

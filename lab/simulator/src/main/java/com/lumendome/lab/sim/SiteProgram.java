@@ -224,11 +224,15 @@ final class SiteProgram implements Program, SiteLog {
     FleetMap map = world.scenario().fleetMap();
     FleetGossip gossip = new FleetGossip(spec.id(), map, host, host.clockUs());
     router = new Router(map, gossip);
-    held.machine().useSharesOnDisk(gossip::shareOnDisk);
+    held.machine().useSharesOnDisk(gossip::baseShareOnDisk);
     return gossip.beside(
         machine,
         site()::load,
-        nowUs -> HeldShows.of(held.machine().sharpShares(), site().watchedShows(nowUs)));
+        nowUs ->
+            HeldShows.of(
+                held.machine().sharpShares(),
+                held.machine().keptBaseShares(),
+                site().watchedShows(nowUs)));
   }
 
   SiteMessage.Directions direct(String near, Digest show) {

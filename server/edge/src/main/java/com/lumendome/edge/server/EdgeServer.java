@@ -134,7 +134,7 @@ public final class EdgeServer {
     FrontDoor door = new FrontDoor(node);
     door.findShowsWith(
         title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));
-    cache.useSharesOnDisk(door.gossip()::shareOnDisk);
+    cache.useSharesOnDisk(door.gossip()::baseShareOnDisk);
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
@@ -185,7 +185,11 @@ public final class EdgeServer {
                 .beside(
                     driver,
                     driver.site()::load,
-                    nowUs -> HeldShows.of(cache.sharpShares(), driver.site().watchedShows(nowUs))),
+                    nowUs ->
+                        HeldShows.of(
+                            cache.sharpShares(),
+                            cache.keptBaseShares(),
+                            driver.site().watchedShows(nowUs))),
             LinkBudget.TICK_US);
     gate.openOnce(() -> node.loop().call(nowUs -> linkStatus(nowUs).hasFloor()));
     node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));

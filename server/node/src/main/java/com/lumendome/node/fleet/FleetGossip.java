@@ -183,10 +183,10 @@ public final class FleetGossip implements PeerMachine {
     return isFresh(assumed, nowUs) ? assumed : null;
   }
 
-  /** The share of a show's sharp tiles that an edge has last said it has on its disk. */
-  public double shareOnDisk(String edge, Digest show) {
+  /** The share of a show's base layer that an edge has last said it has on its disk. */
+  public double baseShareOnDisk(String edge, Digest show) {
     News last = news.get(edge);
-    return last == null ? 0 : last.shows.shareOnDisk(HeldShows.key(show));
+    return last == null ? 0 : last.shows.baseShareOnDisk(show);
   }
 
   String self() {

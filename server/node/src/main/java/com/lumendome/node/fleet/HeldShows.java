@@ -9,10 +9,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How much of each show a site has on its disk, and which are being watched there. Each is one int,
- * of 27 bits of the id, one that says whether it is watched, and 4 for the share on disk.
+ * of 27 bits of the id, one that says whether it is watched, and 4 for the share on disk. A base
+ * layer that is held without its sharp tiles has an int of its own, with the id's bits inverted.
  */
 public final class HeldShows {
   public static final HeldShows NONE = new HeldShows(new int[0]);
@@ -36,22 +39,38 @@ public final class HeldShows {
   }
 
   /**
-   * Takes the share of each show's sharp tiles that is on disk. A base layer does not count, since
-   * sites also fetch it for standbys and for each other, and a popular show would spread to all.
+   * Packs what a site has to tell.
+   *
+   * @param sharp the share of each show's sharp tiles that is on disk. Viewers are routed by these
+   *     alone, since sites also fetch base layers for standbys and for each other, and a popular
+   *     show would spread to all
+   * @param bases the same for the base layers that other sites may ask for
    */
-  public static HeldShows of(Map<Digest, Double> onDisk, Set<Digest> watched) {
-    Map<Digest, Double> sums = new HashMap<>(onDisk);
+  public static HeldShows of(
+      Map<Digest, Double> sharp, Map<Digest, Double> bases, Set<Digest> watched) {
+    Map<Digest, Double> sums = new HashMap<>(sharp);
     watched.forEach(show -> sums.put(show, 1.0));
-    return new HeldShows(
-        sums.entrySet().stream()
-            .sorted(Map.Entry.<Digest, Double>comparingByValue().reversed())
-            .limit(MAX)
-            .mapToInt(
+    IntStream shows =
+        largestFirst(sums)
+            .mapToInt(it -> state(sharp.getOrDefault(it, 0.0), watched.contains(it)) | key(it));
+    IntStream baseLayers =
+        largestFirst(bases)
+            .filter(
                 it ->
-                    state(onDisk.getOrDefault(it.getKey(), 0.0), watched.contains(it.getKey()))
-                        | key(it.getKey()))
+                    state(bases.getOrDefault(it, 0.0), false)
+                        > state(sharp.getOrDefault(it, 0.0), false))
+            .mapToInt(it -> state(bases.getOrDefault(it, 0.0), false) | baseKey(it));
+    return new HeldShows(
+        IntStream.concat(shows, baseLayers)
             .filter(entry -> (entry & STATE) > 0)
+            .limit(MAX)
             .toArray());
+  }
+
+  private static Stream<Digest> largestFirst(Map<Digest, Double> shares) {
+    return shares.entrySet().stream()
+        .sorted(Map.Entry.<Digest, Double>comparingByValue().reversed())
+        .map(Map.Entry::getKey);
   }
 
   private static int state(double onDisk, boolean watched) {
@@ -62,12 +81,20 @@ public final class HeldShows {
     return show.write(ByteBuffer.allocate(Digest.BYTES)).getInt(0) & ~STATE;
   }
 
+  private static int baseKey(Digest show) {
+    return ~key(show) & ~STATE;
+  }
+
   /** From 0 to 1, for a show's {@link #key}. One that is being watched counts as whole. */
   double share(int key) {
     return (stateOf(key) & WATCHED) != 0 ? ONLY_WATCHED : shareOnDisk(key);
   }
 
-  double shareOnDisk(int key) {
+  double baseShareOnDisk(Digest show) {
+    return Math.max(shareOnDisk(key(show)), shareOnDisk(baseKey(show)));
+  }
+
+  private double shareOnDisk(int key) {
     return (double) (stateOf(key) & WHOLE) / WHOLE;
   }
 

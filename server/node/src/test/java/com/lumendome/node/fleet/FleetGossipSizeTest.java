@@ -41,7 +41,7 @@ class FleetGossipSizeTest {
           new FleetGossip(site.id(), alone, (_, answer) -> informed.receive("", answer, 0), 0);
       PeerMachine idle = new FleetGossip(site.id(), alone, (_, _) -> {}, 0);
       gossip
-          .beside(idle, _ -> new SiteLoad(true, 0, 0), _ -> HeldShows.of(Map.of(), shows))
+          .beside(idle, _ -> new SiteLoad(true, 0, 0), _ -> HeldShows.of(Map.of(), Map.of(), shows))
           .tick(0);
       sites.add(gossip);
     }

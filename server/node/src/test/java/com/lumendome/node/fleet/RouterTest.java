@@ -50,7 +50,7 @@ class RouterTest {
     assertThat(best(NEAR_S5)).isEqualTo("s5");
     assertThat(best(ViewerPlace.parse("1,71"))).isEqualTo("s7");
 
-    held.put("s6", HeldShows.of(Map.of(SHOW, 1.0), Set.of()));
+    held.put("s6", HeldShows.of(Map.of(SHOW, 1.0), Map.of(), Set.of()));
     run(3);
     assertThat(best(NEAR_S5)).isEqualTo("s6");
 

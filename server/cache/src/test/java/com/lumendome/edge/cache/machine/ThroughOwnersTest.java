@@ -300,6 +300,21 @@ class ThroughOwnersTest {
         .doesNotContain(new Wanted.Head(ID, 30));
   }
 
+  @Test
+  void aSiteTellsOfABaseLayerOnceItHasCopiedMostOfIt() {
+    rig.open().playing(0);
+    rig.pass(1_500);
+    assertThat(rig.cache.keptBaseShares()).isEmpty();
+
+    for (int segment = 1; segment < 8; segment++) {
+      rig.open().playing(segment);
+      rig.pass(1_000);
+    }
+
+    assertThat(rig.cache.keptBaseShares()).containsKey(ID);
+    assertThat(rig.cache.sharpShares()).isEmpty();
+  }
+
   private void letTheNeighborHave(double share) {
     rig.bothOrigins(origin -> origin.sampleMs = 0);
     rig.bothOrigins(origin -> origin.load = new SourceLoad(1e9f, 1, 0));
