@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `ShowingOffice.repeats` matches any version that `ShowCatalogue.named` gives, also an unpublished one.
 
-**Open.**
+**Fix.** Only a version that is on sale makes a request a repeat.
+
+**Test.** `ShowingOfficeTest#aRepeatDoesNotConfirmAPrivateShowingWhoseShowIsUnpublished`.
