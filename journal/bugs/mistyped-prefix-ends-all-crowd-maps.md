@@ -1,9 +1,13 @@
-# One start of one store with a mistyped `crowd_map_viewers` ends every crowd map
+# One start with a mistyped `crowd_map_viewers` ended every crowd map
 
-**Found by** an independent model tester of the fixes to films, traces and warming.
+**Found by** an independent model tester of the fixes.
 
-**How it showed.** Seven viewers' traces gave a crowd map. One of three stores ran for a few seconds with the prefix `fna-`, with no upload meanwhile. All three were then started with `fan-`, which every viewer's name has. The show had no map any more. Version 0.6.0 had it again.
+**How it showed.** One store ran for seconds with `fna-` for `fan-`. With the right setting back, no show had a map.
 
-**Cause,** by reading. At its start, `TraceStore.tick` notes its prefix for every stream that it holds, also for chunks that were in the maps. The notes reach all stores, and nothing takes one back.
+**Cause.** The [fix for new disks](new-disk-puts-left-out-chunks-in-maps.md) noted a starting store's prefix for every stream, on the wrong guess that leaving out too much is harmless. Nothing takes a note back.
 
-**Open.**
+**Fix.** A starting store passes over a stream that has a note, and one whose last 1,000 entries include a chunk that is in its index and lacks the prefix.
+
+**Cost.** A stream with no note can still get a mistyped one, if none of those entries is a chunk in the index.
+
+**Test.** `CrowdMapsTest.aStartWithAMistypedPrefixTakesNothingOutForGood`.

@@ -34,6 +34,9 @@ public final class Ledger {
   /** Counting more could take longer than a command waits. */
   public static final int MOST_COUNTED = 100_000;
 
+  /** About a megabyte of chunks, which one tick can read. */
+  private static final int SETTING_WITNESSES = 1_000;
+
   private final Storage storage;
   private final long ownStream;
   private final String mapViewerPrefix;
@@ -116,8 +119,10 @@ public final class Ledger {
     if (value != null && !isDoomed(entry, Position.read(value))) {
       return Position.read(value);
     }
-    if (entry instanceof Chunk && !entry.viewer().startsWith(mapViewerPrefix)) {
-      noteLeftOut(ownStream, Long.MAX_VALUE);
+    if (entry instanceof Chunk
+        && !entry.viewer().startsWith(mapViewerPrefix)
+        && lacksMapNote(ownStream, Long.MAX_VALUE)) {
+      add(new LeftOutOfMaps(ownStream, Long.MAX_VALUE, mapViewerPrefix).note());
     }
     Position position = new Position(ownStream, head(ownStream) + 1);
     write(position, keyed);
@@ -148,13 +153,29 @@ public final class Ledger {
   }
 
   /**
-   * Notes this store's setting for a stream's chunks up to a number, unless a note says as much.
+   * Notes this store's setting for a stream that an earlier release may have written, up to a
+   * number. A note is for good, so it writes none if the stream's last chunks show that it had
+   * another setting.
    */
   public void noteLeftOut(long stream, long through) {
-    if (!mapViewerPrefix.isEmpty()
-        && deletes.mapPrefixes(stream, through).noneMatch(it -> it.startsWith(mapViewerPrefix))) {
+    if (lacksMapNote(stream, through)
+        && read(
+                stream,
+                Math.max(0, through - SETTING_WITNESSES),
+                SETTING_WITNESSES,
+                Integer.MAX_VALUE)
+            .stream()
+            .noneMatch(
+                it ->
+                    it instanceof Chunk chunk
+                        && !chunk.viewer().startsWith(mapViewerPrefix)
+                        && index.has(chunk))) {
       add(new LeftOutOfMaps(stream, through, mapViewerPrefix).note());
     }
+  }
+
+  private boolean lacksMapNote(long stream, long through) {
+    return !mapViewerPrefix.isEmpty() && deletes.mapPrefixes(stream, through).findAny().isEmpty();
   }
 
   public boolean holds(Entry entry) {

@@ -109,6 +109,17 @@ public final class WindowIndex {
         });
   }
 
+  /** Whether the chunk was taken in when this disk wrote it. */
+  boolean has(Entry.Chunk chunk) {
+    byte[] key = Layout.key(chunk);
+    Slot slot = held.slots().of(Layout.viewingOf(key));
+    return windowsOf(TraceChunk.decode(chunk.bytes())).stream()
+        .anyMatch(
+            window ->
+                (slot != null && storage.get(slot.windowRow(window, key)) != null)
+                    || storage.get(looseRow(key, chunk, window)) != null);
+  }
+
   /** The rows that name the slot's viewing outside of it. */
   Set<byte[]> stretchRowsOf(Slot slot) {
     return stretchesWithout(slot, Set.of()).keySet();
@@ -131,9 +142,8 @@ public final class WindowIndex {
   }
 
   void removeLoose(byte[] chunkKey, Entry.Chunk chunk, List<Change> changes) {
-    byte[] end = Layout.join(Layout.shuffled(chunk.viewer()), Layout.chunkTail(chunkKey));
     for (int window : windowsOf(TraceChunk.decode(chunk.bytes()))) {
-      changes.add(new Change(Layout.join(looseRows(chunk.show(), window), end), null));
+      changes.add(new Change(looseRow(chunkKey, chunk, window), null));
     }
   }
 
@@ -169,6 +179,11 @@ public final class WindowIndex {
       last = number;
     }
     return windows;
+  }
+
+  private static byte[] looseRow(byte[] chunkKey, Entry.Chunk chunk, int window) {
+    byte[] end = Layout.join(Layout.shuffled(chunk.viewer()), Layout.chunkTail(chunkKey));
+    return Layout.join(looseRows(chunk.show(), window), end);
   }
 
   private static byte[] looseRows(Digest show, int window) {

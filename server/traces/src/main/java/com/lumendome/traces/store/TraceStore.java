@@ -36,6 +36,7 @@ import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
@@ -84,7 +85,7 @@ public final class TraceStore implements PeerMachine {
   private final ChunkAges ages;
 
   /** The heads at the start, until they have their notes. Earlier releases wrote none. */
-  private Map<Long, Long> unnotedHeads;
+  private final NavigableMap<Long, Long> unnotedHeads;
 
   private ClockReading clock = ClockReading.NONE;
   private long agesDueUs = Long.MIN_VALUE;
@@ -198,9 +199,10 @@ public final class TraceStore implements PeerMachine {
           && exchange.unjoinedGroup().isEmpty()) {
         enrolment.advance(storage::makeRoomToErase);
       }
-      if (hasRoom && enrolment.stands()) {
-        unnotedHeads.forEach(ledger::noteLeftOut);
-        unnotedHeads = Map.of();
+      if (hasRoom && enrolment.stands() && !unnotedHeads.isEmpty()) {
+        Map.Entry<Long, Long> head = unnotedHeads.firstEntry();
+        ledger.noteLeftOut(head.getKey(), head.getValue());
+        unnotedHeads.remove(head.getKey());
       }
       purge.tick(nowUs);
       squeezesIn = lacksLittle() && storage.makeRoomToErase();

@@ -34,7 +34,7 @@ class LedgerTest {
   @Test
   void soDoesOneThatIsNotedOnlyAtALaterStartButNotItsViewersNextChunk() {
     MemoryStorage disk = new MemoryStorage();
-    new Ledger(disk, 7, "").add(Chunks.of("ann", 0));
+    new Ledger(disk, 6, "agreed-").copy(new Position(7, 1), Chunks.of("ann", 0));
     Ledger restarted = new Ledger(disk, 8, "agreed-");
     restarted.noteLeftOut(7, restarted.head(7));
 

@@ -9,6 +9,7 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.disk.Position;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
@@ -122,17 +123,35 @@ class CrowdMapsTest {
     assertThat(mapAfter(10, 2)).isEqualTo(expected(5, 0, 90, 2));
   }
 
-  /** The uploads leave no note, as under version 0.6.0. */
+  @Test
+  void aStartWithAMistypedPrefixTakesNothingOutForGood() {
+    group = new Group(Group.ONE, "", 1);
+    watch("fan-", 5, 0, 90);
+
+    for (String prefix : List.of("fna-", "fan-")) {
+      restartAllWith(prefix);
+    }
+
+    assertThat(mapAfter(10, 2)).isEqualTo(expected(5, 0, 90, 2));
+  }
+
   @Test
   void chunksThatAStoreFindsAtItsStartStayOutOnceThePrefixAndAllDisksAreGone() {
-    group = new Group(Group.ONE, "", 1);
-    watch("history-", 5, 0, 90);
-    watch("scored", 8, 0, -90);
-    for (String prefix : List.of("history-", "")) {
-      group.mapViewerPrefix = prefix;
-      group.regroup(Group.ONE);
-      group.run(3);
+    group = new Group(Group.ONE, "history-", 1);
+    MemoryStorage disk = new MemoryStorage();
+    group.restartWith("a", disk);
+    group.run(5);
+    group.crash("a");
+    // A stream with no note, as version 0.6.0 wrote them.
+    Ledger old = new Ledger(disk, 9, "history-");
+    for (int i = 1; i <= 13; i++) {
+      old.copy(
+          new Position(7, i),
+          i <= 5 ? Chunks.of(SHOW, "history-" + i, 0, 90) : Chunks.of(SHOW, "scored" + i, 0, -90));
     }
+    old.sync();
+    restartAllWith("history-");
+    restartAllWith("");
 
     for (String store : Group.ONE.getFirst()) {
       group.restartWith(store, new MemoryStorage());
@@ -195,6 +214,12 @@ class CrowdMapsTest {
     maps.receive("s2", new MapQuery(new MapWindow(SHOW, 500), 0, 0), 0);
     maps.tick(0);
     assertThat(answered).contains("s2");
+  }
+
+  private void restartAllWith(String prefix) {
+    group.mapViewerPrefix = prefix;
+    group.regroup(Group.ONE);
+    group.run(3);
   }
 
   private void watch(String prefix, int viewers, int chunk, double yawDeg) {
