@@ -1,9 +1,13 @@
-# A `chmod` of the shows folder stops the sale of a show that lacks one pack
+# A `chmod` stopped the sale of a show that lacked one pack
 
-**Found by** an independent model tester of the fixes to films, traces and warming.
+**Found by** an independent model tester of the fixes.
 
-**How it showed.** A show on sale lost one pack of sharp tiles, and was still sold. After a `chmod -R u+r` of the shows folder, which changed no mode, its sales got 503.
+**How it showed.** A show that had lost a pack of sharp tiles was sold until a `chmod -R` of its folder, and then got 503.
 
-**Cause,** by reading. `FolderStorage.arrival` is the ctime of the manifest, which `chmod`, `chown` and a backup by hard links all change. `WholeCopies` then takes the copy for a new one, and asks for every file.
+**Cause.** A copy's arrival is the time of its manifest's last change, which `chmod`, `chown` and hard links also move. The origin asked for every file again.
 
-**Open.**
+**Fix.** A copy on sale that this origin has passed before needs only its indexes and base layers. A file's time of birth would tell the two cases apart, but not every file system keeps one.
+
+**Cost.** A show that is copied in for a second time can be sold before its last sharp tiles arrive.
+
+**Test.** `ServedCopyTest.soItIsAfterAChangeOfItsFilesModes`.

@@ -1,9 +1,11 @@
-# An AV1 copy that waits for its twin lets `publish` take H.264 off sale
+# An AV1 copy that waited for its twin let `publish` take H.264 off sale
 
-**Found by** an independent model tester of the fixes to films, traces and warming.
+**Found by** an independent model tester of the fixes.
 
-**How it showed.** A title was on sale in H.264. The AV1 folder of a new film was copied in, and waited for its twin. `publish --codec av1` of that film, with no `--av1-only`, then exited with 0. A new ticket ended in `UNSUPPORTED_CODEC` on a player without AV1.
+**How it showed.** While such a copy [waited](av1-folder-sold-before-its-twin.md), `publish --codec av1` of its film exited with 0, and locked out devices without AV1.
 
-**Cause,** by reading. `StoredVersions.beside` counts the waiting copy as on sale, and as the newest. So `ShowCatalogue.wouldDisplaceH264` takes the title to be sold only in AV1 already, and the command commits the show.
+**Cause.** `StoredVersions` assumed that origins publish every stored copy, so the title seemed to be in AV1 alone already.
 
-**Open.**
+**Fix.** It leaves out a copy that waits.
+
+**Test.** `TwinsIT.aTwinThatIsCopiedInFirstWaitsForH264`.

@@ -58,6 +58,15 @@ class ServedCopyTest {
   }
 
   @Test
+  void soItIsAfterAChangeOfItsFilesModes() throws IOException {
+    Files.delete(show.resolve("1/5.pack"));
+
+    Files.setAttribute(show.resolve("manifest"), "unix:mode", 0640);
+
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+  }
+
+  @Test
   void anUnpublishingThatLeavesACopyInDoubtFails() throws IOException {
     FolderStorage own = new FolderStorage(folder.resolve("own"));
     String id = new Publisher(own.path()).publish("other", 2, 2, 0.01, _ -> {}).id().toString();

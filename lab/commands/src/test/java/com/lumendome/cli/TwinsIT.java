@@ -90,6 +90,7 @@ class TwinsIT {
       Files.move(twinAside, twin);
 
       soon(() -> assertThat(club.lumen(0, "shows")).contains("waits for its twin"));
+      assertThat(publish(2, "--codec=av1")).contains("--av1-only");
       assertThat(soldClaims()).doesNotContain(twin.getFileName().toString());
       Files.move(aside, plain);
       soon(

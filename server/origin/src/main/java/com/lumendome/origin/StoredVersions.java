@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
@@ -28,7 +29,7 @@ public final class StoredVersions {
             .gather(
                 Gatherers.mapConcurrent(
                     TimedRead.AT_ONCE,
-                    (String folder) -> offer(new StoredCopy(storage, folder), title)))
+                    (String folder) -> offer(new StoredCopy(storage, folder), title, known)))
             .flatMap(Optional::stream)
             .toList();
     ShowCatalogue others = new ShowCatalogue();
@@ -38,16 +39,24 @@ public final class StoredVersions {
         .toList();
   }
 
-  private static Optional<CatalogueChange.Offer> offer(StoredCopy copy, String title) {
+  private static Optional<CatalogueChange.Offer> offer(
+      StoredCopy copy, String title, List<ShowEntry> known) {
     try {
       return TimedRead.within(
           TimedRead.BRIEF,
           () -> {
             Manifest show = copy.manifest();
             Optional<Instant> date = show.title().equals(title) ? copy.date() : Optional.empty();
-            return date.isEmpty()
+            if (date.isEmpty()) {
+              return Optional.empty();
+            }
+            CatalogueChange.Copy found = copy.describe(show, date.get());
+            FilmCoding film = found.film();
+            boolean waitsForH264 =
+                film != null && ShowCatalogue.wouldDisplaceH264(film, known) && !copy.isAv1Only();
+            return waitsForH264
                 ? Optional.empty()
-                : Optional.of(new CatalogueChange.Offer(copy.describe(show, date.get()), 0));
+                : Optional.of(new CatalogueChange.Offer(found, 0));
           });
     } catch (IOException | BadInputException notOnSale) {
       return Optional.empty();

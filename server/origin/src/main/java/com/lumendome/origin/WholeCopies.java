@@ -56,7 +56,7 @@ final class WholeCopies {
 
   /**
    * A copy that loses a file after its check stays on sale. So does one that was on sale before the
-   * upgrade, if it can play.
+   * upgrade, or that seems to have arrived anew, as after a chmod, if it can play.
    */
   boolean check(String folder, int segments, boolean onSale) throws IOException {
     // An upload writes the manifest last.
@@ -71,7 +71,7 @@ final class WholeCopies {
       beingChecked.add(folder);
       try {
         boolean passes =
-            (onSale && cameBeforeTheUpgrade(arrival))
+            (onSale && (!noted(folder).isEmpty() || cameBeforeTheUpgrade(arrival)))
                 ? storage.hasEveryBaseLayer(folder, segments)
                 : storage.hasEveryFile(folder, segments);
         if (!passes) {
