@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `FilmVersions.earlierEncodings` leaves out a show that has no folder here unless `Publication.isLost`, which is false while any origin is silent. Nothing reports the doubt.
 
-**Open.**
+**Fix.** Doubt now counts the other way. The show is made again unless origins answer, and each of those has it.
+
+**Test.** `EarlierEncodingTest.alsoIfItsFolderIsLostAndAnOriginIsDown`.

@@ -1,8 +1,10 @@
 package com.lumendome.cli;
 
+import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.VideoCodec;
+import com.lumendome.node.files.Folders;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.packager.EyeLayout;
@@ -12,6 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -20,10 +25,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierEncodingTest {
   @TempDir Path folder;
 
-  @ParameterizedTest
-  @ValueSource(strings = {"0/5.pack", "catalog"})
-  void publishingAgainMendsIt(String lost) throws Exception {
-    InProcess.init(folder);
+  private InProcessCluster club;
+  private String id;
+
+  @BeforeEach
+  void publishAsTheEarlierRelease() throws Exception {
+    club = new InProcessCluster(folder, 1);
     TinyFilms.make(
         folder,
         "-f lavfi -i testsrc2=s=100x100:r=2:d=1 -f lavfi -i aevalsrc=0|0|sin(3000*t)|0:c=4.0:d=1 -c:a pcm_s16le film.mov");
@@ -32,21 +39,40 @@ class EarlierEncodingTest {
     ShowMaker earlier =
         new VideoShow("encore", film, OptionalInt.empty(), VideoCodec.H264, stacked, _ -> {})
             .asEarlierRelease();
-    String id = new Publisher(folder.resolve("shows")).publish(earlier, _ -> {}).id().toString();
+    id = new Publisher(folder.resolve("shows")).publish(earlier, _ -> {}).id().toString();
+  }
+
+  @AfterEach
+  void stopAll() {
+    club.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0/5.pack", "catalog"})
+  void publishingAgainMendsIt(String lost) throws Exception {
     Path file = folder.resolve("shows", id, lost);
     byte[] right = Files.readAllBytes(file);
     Files.delete(file);
 
-    String said =
-        InProcess.lumen(
-            folder.resolve("cluster.yaml"),
-            0,
-            "publish",
-            "encore",
-            "--video=" + film,
-            "--eyes=top-bottom");
+    String said = publishAgain();
 
     assertThat(file).hasBinaryContent(right);
     assertThat(said).contains("mended " + id).doesNotEndWith(id);
+  }
+
+  @Test
+  void alsoIfItsFolderIsLostAndAnOriginIsDown() throws Exception {
+    club.start("registrar1", "registrar2", "registrar3", "origin1");
+    soon(() -> club.lumen(0, "ticket", id, "ann"));
+    Folders.delete(folder.resolve("shows", id));
+
+    assertThat(publishAgain()).contains("mended " + id);
+
+    soon(() -> club.lumen(0, "ticket", id, "ann"));
+  }
+
+  private String publishAgain() {
+    return club.lumen(
+        0, "publish", "encore", "--video=" + folder.resolve("film.mov"), "--eyes=top-bottom");
   }
 }

@@ -34,9 +34,9 @@ record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst) {
   /**
    * The stored copies of the shows on sale that the same film gave under other ids.
    *
-   * @param isLost whether a show that is not here belongs here, since it is nowhere else
+   * @param mayBeLost whether a show that is not here is to be put here
    */
-  List<EarlierEncoding> earlierEncodings(Copy published, Predicate<String> isLost)
+  List<EarlierEncoding> earlierEncodings(Copy published, Predicate<String> mayBeLost)
       throws IOException {
     List<EarlierEncoding> found = new ArrayList<>();
     for (ShowEntry show : newestFirst) {
@@ -45,7 +45,7 @@ record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst) {
           && !show.id().equals(published.id())) {
         List<StoredCopy> copies = copiesOf(show);
         copies.forEach(copy -> found.add(new EarlierEncoding(show, copy)));
-        if (copies.isEmpty() && isLost.test(show.id())) {
+        if (copies.isEmpty() && mayBeLost.test(show.id())) {
           found.add(new EarlierEncoding(show, new StoredCopy(storage, show.folder())));
         }
       }

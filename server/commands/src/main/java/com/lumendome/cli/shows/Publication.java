@@ -115,12 +115,10 @@ final class Publication implements VersionOrder, AutoCloseable {
             : StoredVersions.beside(known.orElse(List.of()), storage, title));
   }
 
-  /** Whether every origin says that it lacks the show. */
-  boolean isLost(String id) {
-    return running()
-        .map(up -> up.origins.look(id))
-        .filter(look -> look.silent().isEmpty() && !isHeld(look) && !isBeingChecked(id, look))
-        .isPresent();
+  /** False only if origins answer, and each of those has the show. */
+  boolean mayBeLost(String id) {
+    List<Sighting> seen = running().map(up -> up.origins.look(id).seen()).orElse(List.of());
+    return seen.isEmpty() || !seen.stream().allMatch(Sighting::holds);
   }
 
   private static boolean haveOriginsLook(Optional<Clients> up, String title) {

@@ -190,7 +190,7 @@ public final class PublishCommand implements Callable<Integer> {
       return;
     }
     for (EarlierEncoding show :
-        publication.versions(storage, title).earlierEncodings(published, publication::isLost)) {
+        publication.versions(storage, title).earlierEncodings(published, publication::mayBeLost)) {
       try (Progress progress = new Progress("Checking")) {
         new Publisher(work, publication, this::note)
             .mend(show, maker, done -> progress.show(done, show.entry().seconds()));
