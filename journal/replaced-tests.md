@@ -70,3 +70,13 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | `ShowingClockTest`, `ShowCatalogueTest`, `MapEditionTest`, `RouterTest`, `LinkLeaseTest` and `ConversionsTest` expect other results | As exact. The behavior was meant to change |
 | `TraceStoresIT` starts the log for a delete by id, `WarmIT` cancels an order before it deletes files, and `BrowserPageIT` sets the device's clock fast too | Accepted. Each needs that to reach the same assertions |
 | The rest | As strict, or stricter |
+
+## Tests that had been weakened before 0.6.0
+
+| Test | Outcome |
+|---|---|
+| The checker let a showing's playhead start 100 ms late | **Restored** to 50 ms |
+| It lets a showing's viewer jump forward | Kept. To catch up is what a showing asks, the order holds, and each jump needs a stall, which is judged |
+| `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It now allows five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower |
+| `RivalSessionsTest` lets two players have the base layer at sites that hear nobody | Kept. [No system can pass the old test](bugs/cut-off-sites-play-one-link.md) and keep promise 3 |
+| No test set a node's clock wrong across a revocation | **Restored,** as `WrongClocksIT` |

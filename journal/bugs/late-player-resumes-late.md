@@ -16,4 +16,4 @@ A standby with no room was asked at the last chance of a player that is on time.
 **What remains.** The news takes 0.4 s, and the player needs one turn to ask and one to read the answer. So turns of over 1.3 s can still miss the 3 s, unless a second site sends all the time.
 A player with no standby, in the 2 to 6 s after a move, needs more turns. The crowd's run has not been repeated.
 
-**Test.** `LatePlayerTest`, and the vectors that both players share.
+**Test.** `LatePlayerTest`, and the vectors that both players share. `soDoesOneWhoseTurnsTakeASecondAndAHalf` shows what remains, and is expected to fail.

@@ -10,6 +10,7 @@ import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;
+import com.lumendome.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,12 @@ class LatePlayerTest {
           .as("ms to resume from a crash %d ms after the thread has run", phaseMs)
           .isLessThanOrEqualTo(3_000);
     }
+  }
+
+  @Test
+  @KnownBug(journal = "late-player-resumes-late", failsWith = "ms to resume")
+  void soDoesOneWhoseTurnsTakeASecondAndAHalf() {
+    assertThat(resumeMs(1_500, 1_210, 9)).as("ms to resume").isLessThanOrEqualTo(3_000);
   }
 
   @Test

@@ -92,8 +92,8 @@ final class Playback {
   }
 
   /**
-   * How long the playhead may wait with its base layer in hand. A player reckons a showing's start
-   * from its sites' clocks, so it may begin out of step.
+   * How long a frame may be awaited. A showing's first is drawn only once every viewer should have
+   * begun, and its position then tells when the playhead did.
    */
   private long slackUs() {
     return showingUs.isPresent() && deadlines.isEmpty() ? IN_STEP_US : FRAME_SLACK_US;
@@ -130,7 +130,7 @@ final class Playback {
         entered.add(new Entered(segment - 1, beganUs));
       }
       entered.add(new Entered(segment, nowUs));
-      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, slackUs(), entry));
+      deadlines.add(new Deadline(segment, dueUs + leadUs, beganUs + leadUs, FRAME_SLACK_US, entry));
     }
     onScreen = segment;
     nextPositionUs = (segment + 1L) * SEGMENT_US;

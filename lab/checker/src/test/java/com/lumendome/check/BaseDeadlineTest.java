@@ -16,14 +16,12 @@ class BaseDeadlineTest extends GoodRecord {
   }
 
   @Test
-  void aViewerOfAShowingMayStartATenthOfASecondOutOfStep() {
-    viewerEnds("play 2s", "play 2.1s 0 0s base(0)\nleave 2.9s\n");
-    assertBroken("base_deadline", "for segment 0");
-
+  void aViewerOfAShowingMayStartNoLaterThanAnyOther() {
+    viewerEnds("play 2s", "play 2.05s 0 0s base(0)\nleave 2.9s\n");
     viewer("start 0s 2s 0s", "start 0s 2s 0s\nshowing 0s 2s");
     assertHeld("base_deadline", 0);
 
-    viewer("play 2.1s", "play 2.101s");
+    viewer("play 2.05s", "play 2.051s");
     assertBroken("base_deadline", "for segment 0");
   }
 

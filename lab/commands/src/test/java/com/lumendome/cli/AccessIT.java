@@ -95,12 +95,16 @@ class AccessIT {
 
   private static HeadsetPlayer playing(String ticket) {
     HeadsetPlayer player = open(ticket);
-    player.look(Pose.FRONT);
-    await().pollInSameThread().atMost(WAIT).until(() -> player.frame().isPresent());
+    awaitPicture(player);
     return player;
   }
 
-  private static PlayerException failure(HeadsetPlayer player) {
+  static void awaitPicture(HeadsetPlayer player) {
+    player.look(Pose.FRONT);
+    await().pollInSameThread().atMost(WAIT).until(() -> player.frame().isPresent());
+  }
+
+  static PlayerException failure(HeadsetPlayer player) {
     return await()
         .pollInSameThread()
         .atMost(WAIT)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +57,36 @@ class ShortOfCpuStoriesTest {
 
     assertThat(admitted.playedOn).isGreaterThanOrEqualTo(133);
     assertThat(admitted.stalled).as("began and then stalled").isZero();
+  }
+
+  /** scenarios/faults/cold-join.yaml, on cores that are half as fast. */
+  @Test
+  @KnownBug(journal = "slow-cores-are-late", failsWith = "missed deadlines")
+  void aColdRushAtASlowEdgeStartsOnTime() throws IOException {
+    Simulation.Checked result = playATwentieth(1001, oneSite(100, 8, 2));
+
+    assertThat(result.verdict().promises().get("base_deadline").violations())
+        .as("missed deadlines")
+        .isZero();
+  }
+
+  /** scenarios/ordinary/two-cores.yaml. */
+  @Test
+  @KnownBug(journal = "slow-regrants", failsWith = "the slowest regrant")
+  void aSlowEdgeRegrantsWithinATenthOfASecond() throws IOException {
+    Simulation.Checked result = playATwentieth(1001, oneSite(50, 24, 8));
+
+    assertThat(result.report().regrantMs().max()).as("the slowest regrant").isLessThan(100);
+  }
+
+  private static String oneSite(int viewers, int durationS, int joinOverS) {
+    return """
+        duration_s: %d
+        generate:
+          site_viewers: [%d]
+          join_over_s: %d
+        """
+        .formatted(durationS, viewers, joinOverS);
   }
 
   private record Admitted(int playedOn, int stalled) {}

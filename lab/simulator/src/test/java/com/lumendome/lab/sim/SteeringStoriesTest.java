@@ -50,9 +50,15 @@ class SteeringStoriesTest {
 
     Report report = play(story);
 
+    long guests = 0;
+    for (int i = 0; i < 12; i++) {
+      guests += Story.sitesOf(folder, "a" + i).contains("B") ? 1 : 0;
+      assertThat(Story.sitesOf(folder, "b" + i)).containsOnly("B");
+    }
+    assertThat(guests).as("out until it is even, or nearly").isBetween(5L, 6L);
     assertThat(report.steering().moves())
-        .as("five out, or six, which is just past the margin; and back until it is nearly even")
-        .isBetween(9L, 12L);
+        .as("and back, but for one at most")
+        .isBetween(2 * guests - 1, 2 * guests);
     assertThat(report.steering().viewersAtEnd().get("A")).isBetween(11, 12);
     assertThat(report.steering().mostForOneViewer()).isEqualTo(2);
     assertThat(report.steering().grantGapMs().max()).isLessThan(100);
