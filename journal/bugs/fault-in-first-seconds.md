@@ -168,3 +168,17 @@ The figures are plays that failed. No option was kept, and nor was the harness.
 The guess was that five dials are too few for sites of several machines, since many late viewers had used them up. More dials won nothing. What the other rules won on the first schedules did not hold on the others.
 A second copy from anybody wins a tenth, but would halve a slow link and load sites that are short of CPU, which was not measured. The compiler decides over half of the failed schedules, but few of the fresh ones.
 In `cold-join` on real processes, two runs with the optimising compiler at nice 10 and two without missed no deadline, so they could not tell the two apart.
+
+## Machines on their floors
+
+Of the first 2,000 tame schedules from seed 310,000,000, 15 failed. Eleven were traced, message by message, at the late player. In four, a machine of a site of several sent only 6 to 14 kB a tick, which fits its [floor](../../docs/design/seats.md), so that a segment took up to 0.6 s. In five, a site that had welcomed the viewer had nothing to send for over a second. The other two waited for handshakes, or for sites that stopped in mid-segment.
+
+Two options were played with four draws each of 17 failed schedules. Neither was kept.
+
+| Option | Late, of 68 |
+|---|---|
+| Before | 38 |
+| Each machine's floor is an equal share of the link | 38 |
+| A machine without a lease tells standbys that it has no room | 39 |
+
+The guess that floors are the commonest cause was wrong. Those four schedules were late in only 2 of their 16 draws, which larger floors did win. Six of the seven on cores over 50 times slower were late in 23 of their 24.

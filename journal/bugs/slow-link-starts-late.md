@@ -32,6 +32,17 @@ A second connection for every join would at best act as a window of 20, which is
 
 ## On a link that falls soon after the start
 
-In one simulated run, a viewer with 50 Mbps for its first 3 s was sent base layers only 1.8 s ahead, at one a second. When its link fell to 0.5 Mbps, it stalled for 0.56 s and 1.4 s. No fix has been tried, and no test shows it.
+In one simulated run, a viewer with 50 Mbps for its first 3 s was sent base layers only 1.8 s ahead, at one a second. When its link fell to 0.5 Mbps, it stalled for 0.56 s and 1.4 s.
+
+That run was not kept, so 48 were simulated: a link of 50 Mbps falls to 0.5 at 1.5, 3 or 6 s after the join, with round trips of 10 to 200 ms, beside one or four other viewers. These are the runs with a late base layer, of 24 in each cell.
+
+| Base layer that goes before sharp tiles | A fall of 4 s | A fall of 10 s |
+|---|---|---|
+| 3.5 s, as today | 2 | 20 |
+| 9 s | 2 | 6 |
+
+So the schedule's 3.5 s do ride out a short fall. The two exceptions fall at 1.5 s with a round trip of 200 ms, when TCP has had few round trips to open its window. A long fall stalls because the promise counts on a full buffer, while the auction fills the rest of it only when sharp tiles are cheap.
+
+**Attempt.** The second row was not kept. It still breaks the promise, and it leaves the auction no buffer to draw on when a firework turns the crowd. What that would cost in quality was not measured.
 
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

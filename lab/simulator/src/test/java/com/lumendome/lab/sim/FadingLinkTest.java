@@ -20,7 +20,23 @@ class FadingLinkTest {
   @KnownBug(journal = "slow-link-starts-late", failsWith = "late base layers")
   void aViewerThatJoinsJustBeforeAFadeStartsInTime(@TempDir Path folder) throws IOException {
     List<Step> rates = List.of(new Step(0, 20), new Step(230_000, 0.1), new Step(3_000_000, 20));
-    Scenario plain = new Story(8).viewer("early", "A", 0).viewer("late", "A", 1).scenario();
+    assertNoLateBaseLayer(
+        new Story(8).viewer("early", "A", 0), 20, LinkTrace.of(rates, 10_000_000, true), folder);
+  }
+
+  /** The link's first 3 s could have filled the buffer, which would have outlasted the fall. */
+  @Test
+  @KnownBug(journal = "slow-link-starts-late", failsWith = "late base layers")
+  void aLinkThatFallsForTenSecondsCostsNoStall(@TempDir Path folder) throws IOException {
+    List<Step> rates = List.of(new Step(0, 50), new Step(3_000_000, 0.5), new Step(13_000_000, 50));
+    assertNoLateBaseLayer(
+        new Story(20).viewers(4, "A"), 50, LinkTrace.of(rates, 30_000_000, true), folder);
+  }
+
+  /** Adds a viewer on this link, who joins at 1 s. */
+  private static void assertNoLateBaseLayer(
+      Story others, double linkMbps, LinkTrace link, Path folder) throws IOException {
+    Scenario plain = others.viewer("late", "A", 1).scenario();
     Scenario.Viewer late = plain.viewers().getLast();
     Scenario.Viewer fading =
         new Scenario.Viewer(
@@ -30,10 +46,10 @@ class FadingLinkTest {
             late.joinUs(),
             0,
             late.watchUs(),
-            20,
+            linkMbps,
             40_000,
             late.trace(),
-            new LinkConditions(0, LinkTrace.of(rates, 10_000_000, true)));
+            new LinkConditions(0, link));
     Scenario scenario =
         new Scenario(
             plain.name(),
@@ -42,7 +58,7 @@ class FadingLinkTest {
             plain.byteScale(),
             plain.shows(),
             plain.sites(),
-            List.of(plain.viewers().getFirst(), fading),
+            plain.viewers().stream().map(it -> it.equals(late) ? fading : it).toList(),
             plain.faults(),
             plain.backend());
     SimulationSettings settings =

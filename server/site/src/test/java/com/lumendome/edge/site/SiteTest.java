@@ -34,6 +34,17 @@ class SiteTest {
   private final SiteRig rig = new SiteRig(new Auction());
 
   @Test
+  void aShowingsStartComesBeforeAnyBaseLayer() {
+    Viewer viewer = rig.join(1).getFirst();
+    SiteMessage start = new SiteMessage.ShowingStart(5_000_000);
+    rig.site.send(viewer.session, start);
+    rig.run(100);
+
+    assertThat(viewer.received)
+        .containsSubsequence(start, viewer.got(SiteMessage.BasePiece.class).getFirst());
+  }
+
+  @Test
   void theNarrowestLinkCarriesAHeadThatIsLargerThanItsTick() {
     double link = SiteRig.WIRE_BYTES_PER_SECOND;
     SiteRig narrow = new SiteRig(new Auction());

@@ -167,10 +167,13 @@ public final class BurstBuilder {
     if (granted()) {
       burst.add(charged(grant()));
     }
+    int beforeMedia = burst.size();
     burst.addAll(media);
     startReads();
     for (SiteMessage notice : notices) {
-      burst.add(charged(notice));
+      // A player that had its picture first would begin to play outside its showing.
+      boolean first = notice instanceof SiteMessage.ShowingStart;
+      burst.add(first ? beforeMedia++ : burst.size(), charged(notice));
     }
     write(burst, media.isEmpty() || (prompt && !path.paced()));
     media.clear();
