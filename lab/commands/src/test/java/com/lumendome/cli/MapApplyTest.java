@@ -125,7 +125,9 @@ class MapApplyTest {
     InProcess.lumen(operators, 3, "viewings");
     start(operators, "s1");
     if (!cameAlong) {
-      InProcess.lumen(operators, 0, "viewings", "--forget-site", diskLeftBehind());
+      String disk = diskLeftBehind();
+      assertThat(disk).startsWith("s1@" + layout.member("s1").address());
+      InProcess.lumen(operators, 0, "viewings", "--forget-site", disk);
     }
     soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
     assertThat(usedSites()).containsExactly("s1");
