@@ -33,7 +33,7 @@ The same scenario with 10,000 viewers on 24 sites of 10 Gbps, the usual skew, on
 | 20 Mbps a site | The same | 193 | 7.0 | 31.43 |
 | 20 Mbps a site | Also what [placement](placement.md) gives them | 4.7 | 4.1 | 30.31 |
 
-`cache.warm` does not include placement, so for the last row a patch gave every site each show's catalogue, and the base layers that it owns for its region. **The target of no stall is missed either way.** By reading, a base layer that is due goes past its owner to the origins, though the owner has it (`SourceOrder.hasTime`). Sites [now ask one that has the show](bugs/lost-region-stalls-behind-narrow-origins.md), and the middle row no longer stalls. Refugees' sharp tiles are at no owner, so they stay blurred.
+`cache.warm` does not include placement, so for the last row a patch gave every site each show's catalogue, and the base layers that it owns for its region. **The target of no stall is missed either way.** By reading, a base layer that is due goes past its owner to the origins, though the owner has it (`SourceOrder.hasTime`). Sites [now ask one that has the show](bugs/lost-region-stalls-behind-narrow-origins.md), and the middle row now stalls for under 0.1 s. Refugees' sharp tiles are at no owner, so they stay blurred.
 
 ## What the simulator needed
 
