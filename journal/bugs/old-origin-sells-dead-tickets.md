@@ -6,4 +6,8 @@
 
 **Cause.** `SaleEpochs.precedingSerial` counts every ticket without epochs as sold before the note `epochs-named-by-ORIGIN`, which is made once and never ends. Nothing was restored.
 
-**Open.**
+**Fix.** The note counts only once the log has had a start from disks that may be images.
+
+**Limit.** After such a start, which a reboot of all first registrars is too, an origin must not go back. Its tickets cannot be told from lost ones. A restore under registrars of 0.6.0 is not noted, and needs `control rebuild --from`.
+
+**Test.** `LostTicketStoriesTest.withNoRestoreAnOriginMayGoBackToTheLastRelease`.

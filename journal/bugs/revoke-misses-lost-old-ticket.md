@@ -8,6 +8,6 @@
 
 **Rejected.** One note for the whole cluster: in a rolling upgrade the other origins still sell such tickets, which would be dead from the start. A new note at each start, to allow a return to 0.6.0: it would bring revoked tickets back.
 
-**Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. An origin that is put back on 0.6.0 sells dead tickets to viewers who were revoked since its note.
+**Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. The note first [ended the tickets of an origin that went back to 0.6.0](old-origin-sells-dead-tickets.md).
 
 **Test.** `LostTicketStoriesTest.oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade`.

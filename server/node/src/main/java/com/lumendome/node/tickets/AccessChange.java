@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
 public sealed interface AccessChange {
   /** Notes a number in the form of a sale, since release 0.6.0 keeps those under any name. */
   static AccessChange noting(String name, long number) {
-    return new Sales(Map.of(name, new KeyUse("", number)), 0);
+    return new Sales(Map.of(name, KeyUse.noting(number)), 0);
   }
 
   default CompletableFuture<Outcome> proposeTo(Proposer log) {

@@ -229,7 +229,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
 
   /** The highest number that was {@link AccessChange#noting noted} under this name, or 0. */
   long noted(String name) {
-    return use(name).lastExpiryS();
+    return use(name).noted();
   }
 
   /** Of the names that begin so, the one with the highest {@link #noted} number. */

@@ -15,6 +15,16 @@ public record KeyUse(String passSecret, long lastExpiryS) {
     Json.requirePresent(passSecret);
   }
 
+  /** Holds a number as an expiry long before 1970, for which no revocation is kept. */
+  static KeyUse noting(long number) {
+    return new KeyUse("", Long.MIN_VALUE + number);
+  }
+
+  /** The number of a {@link #noting note}, or else 0. */
+  long noted() {
+    return lastExpiryS < 0 ? lastExpiryS - Long.MIN_VALUE : 0;
+  }
+
   KeyUse merge(KeyUse other) {
     return new KeyUse(
         passSecret.isEmpty() ? other.passSecret : passSecret,

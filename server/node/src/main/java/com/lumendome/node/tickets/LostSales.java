@@ -68,7 +68,7 @@ final class LostSales {
       return List.of();
     }
     KeyUse longest = new KeyUse("", now.plus(TicketHorizon.LONGEST_TO_EXPIRY).getEpochSecond());
-    KeyUse done = new KeyUse("", lossIndex);
+    KeyUse done = KeyUse.noting(lossIndex);
     Map<String, KeyUse> uses = new HashMap<>(Map.of(KEPT_BY + origin, done));
     for (String id : keyIds) {
       String replacedNote = "replaced-" + id + "-at-" + origin;
@@ -91,6 +91,10 @@ final class LostSales {
   /** Until then the record does not tell how long the tickets of this origin's keys last. */
   static boolean keysAreKept(ControlLog log, String origin) {
     return log.part(AccessState.KIND).noted(KEPT_BY + origin) >= lastLossIndex(log);
+  }
+
+  static boolean mayHaveBeenRestored(AccessState state) {
+    return state.noted(UNSURE_AT) > 0;
   }
 
   private static long lastLossIndex(ControlLog log) {

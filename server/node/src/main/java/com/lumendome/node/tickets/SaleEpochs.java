@@ -55,7 +55,10 @@ public final class SaleEpochs {
   static long precedingSerial(AccessState state, Ticket ticket, long serial) {
     if (ticket.epochs().isEmpty()) {
       long namedFrom = state.noted(NAMED_FROM + ticket.issuer());
-      return namedFrom == 0 ? serial : Math.min(serial, namedFrom);
+      // Where nothing can be lost, a later serial is from an origin that is back on 0.6.0.
+      return namedFrom == 0 || !LostSales.mayHaveBeenRestored(state)
+          ? serial
+          : Math.min(serial, namedFrom);
     }
     long preceding = 0;
     for (long epoch : ticket.epochs()) {

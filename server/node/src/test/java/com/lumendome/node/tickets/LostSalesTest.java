@@ -20,6 +20,7 @@ class LostSalesTest {
     Function<AccessState, List<AccessChange>> duty = LostSales.keepRevocations(() -> cold);
     new AccessChange.Revocation(List.of(RevocationKey.of("ann"))).proposeTo(log).join().orThrow();
 
+    AccessChange.noting("a serial", AccessState.serialAt(7)).proposeTo(log).join().orThrow();
     long hours = 0;
     for (; state.revocations() > 0 && hours < 24 * 400; hours++) {
       duty.apply(state).forEach(change -> change.proposeTo(log).join().orThrow());

@@ -600,7 +600,8 @@ public final class Site implements PeerMachine {
   }
 
   private void review(Session session, long nowUs) {
-    if (Roster.hasFallenSilent(session, nowUs)) {
+    // A silent viewer may be asking a sibling, which would take the kept place for another's.
+    if (share.machines() == 1 && Roster.hasFallenSilent(session, nowUs)) {
       line.keepPlaceOf(session, nowUs);
     }
     roster.review(session, nowUs);

@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.steering.Inquiries;
@@ -96,5 +97,22 @@ class SiblingsViewersTest {
       machine.join("v" + machine.site.viewers(), Hello.Need.LAST_RESORT);
     }
     return machine.site.viewers();
+  }
+
+  @Test
+  void aSilentViewersPlaceIsFreeForItAtTheSibling() {
+    List<LinkDemand> told = rig.shareLink(UnheardDemand.NONE);
+    rig.abilities = Set.of(Ability.HEDGE, Ability.QUEUE);
+    SiteRig.Viewer ann = rig.join("ann", Hello.Need.NEWCOMER);
+    for (int n = 0; n < 60; n++) {
+      rig.run(125);
+      rig.join("v" + rig.site.viewers(), Hello.Need.LAST_RESORT);
+    }
+    int full = told.getLast().viewers();
+
+    ann.bidding = false;
+    rig.run(4_500);
+
+    assertThat(told.getLast().viewers()).isEqualTo(full - 1);
   }
 }

@@ -10,6 +10,7 @@ import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
+import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.SaleEpochs;
 import com.lumendome.node.tickets.TicketJudge;
@@ -64,11 +65,20 @@ class LostTicketStoriesTest {
     TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
 
     world.restartAllFrom(backup);
+    commit(AccessChange.noting("lost-sales-before", world.log("o1").index())::proposeTo);
     SaleEpochs.noteFirstNaming(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
     assertThat(tickets.show("s1", ticket)).isEmpty();
     revokeInEpochs(1);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
     assertThat(SaleEpochs.noteFirstNaming(world.log("o1"), "o1")).isEmpty();
+  }
+
+  @Test
+  void withNoRestoreAnOriginMayGoBackToTheLastRelease() {
+    SaleEpochs.noteFirstNaming(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
+    world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
+
+    assertThat(tickets.show("s1", tickets.sellWithoutEpochs("ann"))).isEmpty();
   }
 
   @Test
