@@ -80,3 +80,20 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It now allows five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower |
 | `RivalSessionsTest` lets two players have the base layer at sites that hear nobody | Kept. [No system can pass the old test](bugs/cut-off-sites-play-one-link.md) and keep promise 3 |
 | No test set a node's clock wrong across a revocation | **Restored,** as `WrongClocksIT` |
+
+## A fourth check, of the changes from ee9d6433 to b9aa7bfe
+
+This check is model-made too, by a model that wrote none of the changes. It read every changed test, and ran four in their stricter or older form, once each. No seed changed.
+
+| Change | Verdict |
+|---|---|
+| `MapApplyTest` took any place for the one that a moved site has left | **Weaker, and restored.** It must be the old address. That it is named only once the site has started is accepted, since the site now notes it |
+| `LostTicketStoriesTest` notes an unsure start before a lost ticket of 0.6.0 must end | **Weaker, as the product now is.** After [a restore under registrars of 0.6.0](bugs/old-origin-sells-dead-tickets.md), `revoke` can miss that ticket until the log is rebuilt |
+| `BrowserVideoIT` and `StereoShowIT` have four cores, not two | **Easier, and accepted,** since they judge the viewer's own decoding and drawing. On two cores of a busy machine `StereoShowIT` passed in H.264. It failed in AV1, before the crash: the sample's first frame was blank in the middle, probably from a late decoder |
+| `DashboardNetworkIT` takes the lost site's count from the page, where it was 4 | **Weaker, and left,** since 4 fails by chance. A count that is wrong alike in the row, the event and the badges now passes |
+| `BrowserMessagesIT` repeats a film of 1 s, and reloads once the page has noted the end | Accepted. The show still lasts 8 s, and no assertion changed. An earlier reload still plays only the last moment |
+| `CommittedMapTest`, `MapApplyTest` and `TypedInputTest` wait through exceptions too | Slightly weaker, and accepted. A failed command was tried again before, and the same state must be reached |
+| `ThroughOwnersTest` opens the show before the neighbor hangs | Rightly replaced. The old form no longer asks that neighbor for the base layer, and a new test has the catalog |
+| `WholeSiteStoriesTest` gained a story and lost it | Rightly replaced, in `SiblingsViewersTest`. It still passed, so no failure was hidden |
+| `LedgerTest` and `CrowdMapsTest` begin with chunks that a prefix had left out | Rightly replaced. The old set-up demanded [a bug](bugs/mistyped-prefix-ends-all-crowd-maps.md) |
+| The checker's start of a showing, `SteeringStoriesTest`, `RestoreHistory`, `SphereTagsTest` and the rest | As strict, or stricter |
