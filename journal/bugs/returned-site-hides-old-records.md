@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `MapRollOut.noteDisksLeftBehind` compares only the last map with the next, and the log's note of a used disk has no address.
 
-**Open.**
+**Fix.** None of its own was needed. [The fix for a move by copied files](site-moved-by-files-strands-records.md) has each site note where it runs, and that note outlasts its removal from the map. So the site that returns elsewhere marks its last place as left behind.
+
+**Test.** `MapApplyTest.onlyWhereASiteRunsCountsWhateverMapsCameBetween`.

@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `MapRollOut` notes the address that is left at each move, while `FormerAddresses` clears only those at which the site has run.
 
-**Open.**
+**Fix.** None of its own was needed. Since [the fix for a move by copied files](site-moved-by-files-strands-records.md), only a running site notes a place, so an address at which it never ran is never named. The fault was never released.
+
+**Test.** `MapApplyTest.onlyWhereASiteRunsCountsWhateverMapsCameBetween`.

@@ -148,6 +148,25 @@ class MapApplyTest {
     soon(() -> assertThat(usedSites()).hasSize(2).doesNotContain(first));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyWhereASiteRunsCountsWhateverMapsCameBetween(boolean isBackHome) throws IOException {
+    runOn(TWO_SITES, "s1");
+    stopOnceItHasRun();
+    String moved = loneAt(layout.site("s2"), "new");
+
+    apply(0, isBackHome ? moved : LONE.replace("s1", "s2"));
+    apply(0, isBackHome ? LONE : moved);
+    start(operators, "s1");
+
+    if (isBackHome) {
+      soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
+      assertThat(usedSites()).containsExactly("s1");
+    } else {
+      assertThat(diskLeftBehind()).startsWith("s1@" + layout.member("s1").address());
+    }
+  }
+
   @Test
   void aMachineThatHasSharedItsLinkTakesNoneOfItOnAnOldFileAlone() throws IOException {
     MapText.setSites(machines, layout, PAIR);
