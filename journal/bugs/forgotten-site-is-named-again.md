@@ -6,4 +6,6 @@
 
 **Cause.** `--forget-site` clears the id in `usedSites`, but the note `ran-as-ID@PLACE` stays. `SiteDisks.notes` takes it for a place that was left behind.
 
-**Open.**
+**Fix.** A site marks its last place as left behind only while the log still remembers its id.
+
+**Test.** `MapApplyTest.aForgottenSiteMayReturnOnAnotherFolder`.

@@ -6,4 +6,8 @@
 
 **Cause,** by reading. In `WarmPlan.byRank`, a show that lacks one file is no longer whole, like the one that was replaced. Their viewings then decide, so the replaced show is pinned and refilled.
 
-**Open.**
+**Fix.** Being whole was the wrong test of who has the room. A show's note now says whether every plan has kept it since it was last whole, and an ordered show with that mark ranks as if it were whole. The mark outlasts a restart.
+
+**Other ways.** The share that is on disk does not tell: one show may have given up a tenth, and another have lost half with a disk.
+
+**Test.** `WarmPlanTest.aLostFileDoesNotBringAReplacedShowBack`.

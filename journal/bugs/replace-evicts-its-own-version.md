@@ -6,4 +6,8 @@
 
 **Cause,** by reading. The command gives one order for each version, as it does for twins. In `WarmPlan.displaces`, the first loses its lead to the second as soon as it is carried out, and is then the least watched show.
 
-**Open.**
+**Fix.** Each order of a command with `--replace` names that command's shows, and keeps its lead while the last order to replace is for one of them.
+
+**Other ways.** Grouping by title needs no label. But an old version that nobody orders any more would then outrank a watched show.
+
+**Test.** `WarmPlanTest.theVersionsOfOneCommandReplaceOthersTogether`.

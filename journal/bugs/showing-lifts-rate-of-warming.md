@@ -6,4 +6,6 @@
 
 **Cause,** by reading. `Warmer.startWork` restarts a running job for any later order. The order that a site makes for a showing is dated 24 hours before its start, and has no rate. All sites come to that moment together.
 
-**Open.**
+**Fix.** The rate is that of the operator's latest order in force, whichever order starts the job. That also holds after a restart. The fault came with [orders for several times](second-order-drops-the-first.md), and was never released.
+
+**Test.** `WarmPlanTest.aShowingLeavesTheOperatorsRateAlone`.

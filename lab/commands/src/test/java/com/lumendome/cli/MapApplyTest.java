@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
@@ -130,7 +131,7 @@ class MapApplyTest {
       InProcess.lumen(operators, 0, "viewings", "--forget-site", disk);
     }
     soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
-    assertThat(usedSites()).containsExactly("s1");
+    assertThat(toldUsedSites()).containsExactly("s1");
   }
 
   @Test
@@ -161,10 +162,23 @@ class MapApplyTest {
 
     if (isBackHome) {
       soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
-      assertThat(usedSites()).containsExactly("s1");
+      assertThat(toldUsedSites()).containsExactly("s1");
     } else {
       assertThat(diskLeftBehind()).startsWith("s1@" + layout.member("s1").address());
     }
+  }
+
+  @Test
+  void aForgottenSiteMayReturnOnAnotherFolder() throws IOException {
+    runOn(TWO_SITES, "s1");
+    stopOnceItHasRun();
+    apply(0, LONE.replace("s1", "s2"));
+    InProcess.lumen(operators, 0, "viewings", "--forget-site", "s1");
+
+    apply(0, loneAt(layout.site("s1"), "new"));
+    start(operators, "s1");
+
+    soon(() -> assertThat(usedSites()).containsExactly("s1"));
   }
 
   @Test
@@ -251,6 +265,14 @@ class MapApplyTest {
     String disk = usedSites().stream().filter(SiteDisks::isPlace).findAny().orElseThrow();
     assertThat(InProcess.lumen(operators, 3, "viewings")).contains("--forget-site " + disk);
     return disk;
+  }
+
+  /** The log's first answer, since a slow machine may let a question time out. */
+  private Set<String> toldUsedSites() {
+    return await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .until(this::usedSites, _ -> true);
   }
 
   private Set<String> usedSites() {

@@ -144,10 +144,12 @@ public final class WarmCommand implements Callable<Integer> {
       }
       try (ControlClient log = new ControlClient(cluster)) {
         int status = ExitStatus.OK;
-        List<String> labels =
+        List<String> timed =
             OrderLabels.withTimes(
                 only.isEmpty() ? List.of() : OrderLabels.ofEdges(specs), cluster.sites(), at, by);
         List<String> newestFirst = versions(cluster, client, show);
+        List<String> labels =
+            replace ? OrderLabels.withShows(timed, cluster.sites(), newestFirst) : timed;
         // If not all fit, the one on sale must be the one that stays.
         for (String id : replace ? newestFirst.reversed() : newestFirst) {
           status =

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class OrderLabels {
   private static final String ALL = "*";
   private static final String SITE = "site:";
+  private static final String WITH = "with:";
 
   static final List<String> OF_SHOWING = List.of(ALL, "for:showing");
 
@@ -43,15 +44,32 @@ public final class OrderLabels {
     if (at == null && by == null) {
       return labels;
     }
-    Stream<String> whom =
-        labels.isEmpty()
-            ? Stream.concat(Stream.of(ALL), allEdges.stream().map(SiteSpec::id))
-            : labels.stream();
-    return Stream.concat(whom, Stream.of("times:" + text(at) + "/" + text(by))).toList();
+    return adding(labels, allEdges, Stream.of("times:" + text(at) + "/" + text(by)));
+  }
+
+  /** Names the shows of one command, which replace others together. */
+  public static List<String> withShows(
+      List<String> labels, List<SiteSpec> allEdges, List<String> shows) {
+    return shows.size() < 2
+        ? labels
+        : adding(labels, allEdges, shows.stream().map(it -> WITH + it));
+  }
+
+  static boolean nameShow(List<String> labels, String show) {
+    return labels.contains(WITH + show);
   }
 
   static boolean cover(List<String> labels, String edge, String site) {
     return labels.isEmpty() || Stream.of(ALL, edge, SITE + site).anyMatch(labels::contains);
+  }
+
+  private static List<String> adding(
+      List<String> labels, List<SiteSpec> allEdges, Stream<String> more) {
+    Stream<String> whom =
+        labels.isEmpty()
+            ? Stream.concat(Stream.of(ALL), allEdges.stream().map(SiteSpec::id))
+            : labels.stream();
+    return Stream.concat(whom, more).toList();
   }
 
   private static String text(@Nullable OffsetDateTime time) {

@@ -62,6 +62,11 @@ public record WarmOrder(
     return edges.equals(OrderLabels.OF_SHOWING);
   }
 
+  /** Whether its command ordered that show too. */
+  public boolean goesWith(String otherShow) {
+    return OrderLabels.nameShow(edges, otherShow);
+  }
+
   public boolean isFor(String edge, String site) {
     return OrderLabels.cover(edges, edge, site);
   }

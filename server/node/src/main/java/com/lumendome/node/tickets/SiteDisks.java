@@ -75,7 +75,9 @@ public final class SiteDisks {
       lastNote
           .map(note -> note.substring(RAN_AS.length()))
           // Release 0.6.0 noted no place.
-          .or(() -> Optional.of(site + "@unknown").filter(_ -> isNewFolder && used.contains(site)))
+          .or(() -> Optional.of(site + "@unknown").filter(_ -> isNewFolder))
+          // Unless the operator has had the site forgotten.
+          .filter(_ -> used.contains(site))
           .filter(last -> !brought.contains(last))
           .ifPresent(last -> changes.add(new SiteDisk(last, true)));
       changes.add(AccessChange.noting(RAN_AS + place, lastNote.map(state::noted).orElse(0L) + 1));

@@ -13,7 +13,7 @@ public final class WarmedShowsDoor {
   /** Whatever the file holds, the next warming outlasts a restart. */
   public static void warm(Path file) {
     var latest =
-        new WarmedShows.Warmed(Digest.ZERO.toString(), "encore", 1, Instant.EPOCH, true, 0L);
+        new WarmedShows.Warmed(Digest.ZERO.toString(), "encore", 1, Instant.EPOCH, true, 0L, true);
     new WarmedShows(file).add(latest);
     assertThat(new WarmedShows(file).all()).endsWith(latest);
   }

@@ -50,6 +50,21 @@ final class WarmPlan {
       return warmed != null && orders.stream().allMatch(warmed::fulfils);
     }
 
+    /** The operator's last word, since a showing has no rate of its own. */
+    double mbps() {
+      return orders.stream()
+          .filter(it -> !it.servesShowing())
+          .max(WarmOrder.OLDEST_FIRST)
+          .map(WarmOrder::mbps)
+          .orElse(0.0);
+    }
+
+    /** Whether it is whole, or is still ordered and has lost a part only by accident. */
+    boolean hasItsRoom() {
+      return isWhole
+          || (!orders.isEmpty() && warmed != null && Boolean.TRUE.equals(warmed.hasRoom()));
+    }
+
     boolean needsWork() {
       return !orders.isEmpty() && !(isWhole && wasFulfilled());
     }
@@ -65,7 +80,8 @@ final class WarmPlan {
     }
 
     Claim evicted() {
-      return new Claim(show, title, bytes, false, Double.NEGATIVE_INFINITY, orders, warmed);
+      Warmed note = warmed == null ? null : warmed.withRoom(false);
+      return new Claim(show, title, bytes, false, Double.NEGATIVE_INFINITY, orders, note);
     }
 
     private long replacesBeforeMs() {
@@ -105,11 +121,17 @@ final class WarmPlan {
   private final List<Claim> leftOut = new ArrayList<>();
   private final long diskBytes;
   private final long lastReplacementMs;
+  private final List<String> lastReplacers;
   private final long firstUnmetReplacementMs;
 
   WarmPlan(Collection<Claim> claims, long diskBytes, long nowMs) {
     this.diskBytes = diskBytes;
     lastReplacementMs = claims.stream().mapToLong(Claim::replacesBeforeMs).max().orElse(NEVER);
+    lastReplacers =
+        claims.stream()
+            .filter(it -> it.replacesBeforeMs() == lastReplacementMs)
+            .map(Claim::show)
+            .toList();
     firstUnmetReplacementMs =
         claims.stream()
             .filter(Claim::hasYetToReplace)
@@ -170,10 +192,16 @@ final class WarmPlan {
             kept.stream().map(Claim::title).distinct().sorted().collect(Collectors.joining(", ")));
   }
 
-  /** An order that has been carried out loses this right to the next that has it. */
+  /** An order that has been carried out loses this right to the next command that has it. */
   private boolean displaces(Claim claim) {
-    return claim.replacesBeforeMs() != NEVER
-        && (claim.replacesBeforeMs() >= lastReplacementMs || claim.hasYetToReplace());
+    return claim.hasYetToReplace()
+        || claim
+            .replacement()
+            .filter(
+                it ->
+                    it.sinceMs() >= lastReplacementMs
+                        || lastReplacers.stream().anyMatch(it::goesWith))
+            .isPresent();
   }
 
   /** Whether it displaces others, or was warmed after all that do. */
@@ -183,19 +211,19 @@ final class WarmPlan {
   }
 
   /**
-   * Whether it goes before the shows that are whole. One that has lost a part does so only to keep
-   * its room from an older order to replace.
+   * Whether it goes before the shows that have their room. One that has lost its own does so only
+   * to stay ahead of an older order to replace.
    */
   private boolean goesFirst(Claim claim, long nowMs) {
     return leads(claim, nowMs)
-        && (claim.isWhole || claim.sinceMs(nowMs) >= firstUnmetReplacementMs);
+        && (claim.hasItsRoom() || claim.sinceMs(nowMs) >= firstUnmetReplacementMs);
   }
 
   /** The lowest first. A show that has begun to give way stays last, however much it is watched. */
   private Comparator<Claim> byRank(long nowMs) {
     Predicate<Claim> isWarm = it -> !goesFirst(it, nowMs) && it.sinceMs(nowMs) != NEVER;
     return Comparator.comparing((Claim it) -> goesFirst(it, nowMs))
-        .thenComparing(it -> isWarm.test(it) && it.isWhole)
+        .thenComparing(it -> isWarm.test(it) && it.hasItsRoom())
         .thenComparing(it -> leads(it, nowMs))
         .thenComparingDouble(it -> isWarm.test(it) ? it.worthMs : Double.NEGATIVE_INFINITY)
         .thenComparingLong(it -> it.sinceMs(nowMs))

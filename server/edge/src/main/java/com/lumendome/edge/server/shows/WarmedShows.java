@@ -35,6 +35,7 @@ public final class WarmedShows {
    * @param bytes what the show then took on disk
    * @param whole true if that was all of it. Version 0.4.0 did not check
    * @param orderedMs when its order came into force. Versions up to 0.6.0 did not note that
+   * @param hasRoom true if every plan since it was last whole has kept it
    */
   record Warmed(
       String id,
@@ -42,7 +43,8 @@ public final class WarmedShows {
       long bytes,
       Instant at,
       @Nullable Boolean whole,
-      @Nullable Long orderedMs) {
+      @Nullable Long orderedMs,
+      @Nullable Boolean hasRoom) {
     Warmed {
       Json.requirePresent(id, title, at);
       Digest.parse(id);
@@ -52,8 +54,12 @@ public final class WarmedShows {
     static Warmed after(
         @Nullable Warmed before, WarmOrder order, String title, long bytes, Instant now) {
       return before != null && before.fulfils(order)
-          ? new Warmed(order.show(), title, bytes, before.at, true, before.sinceMs())
-          : new Warmed(order.show(), title, bytes, now, true, order.sinceMs());
+          ? new Warmed(order.show(), title, bytes, before.at, true, before.sinceMs(), true)
+          : new Warmed(order.show(), title, bytes, now, true, order.sinceMs(), true);
+    }
+
+    Warmed withRoom(boolean has) {
+      return new Warmed(id, title, bytes, at, whole, orderedMs, has);
     }
 
     long sinceMs() {
@@ -96,11 +102,23 @@ public final class WarmedShows {
     List<Warmed> all = new ArrayList<>(all());
     all.removeIf(earlier -> earlier.id.equals(latest.id));
     all.add(latest);
-    oldestFirst = List.copyOf(all.subList(Math.max(0, all.size() - MOST), all.size()));
+    save(List.copyOf(all.subList(Math.max(0, all.size() - MOST), all.size())));
+  }
+
+  /** These shows have their room, and no others. */
+  synchronized void noteRoomOf(List<String> ids) {
+    save(all().stream().map(it -> it.withRoom(ids.contains(it.id))).toList());
+  }
+
+  private void save(List<Warmed> next) {
+    if (next.equals(oldestFirst)) {
+      return;
+    }
+    oldestFirst = next;
     try {
       AtomicFiles.write(file, Json.write(oldestFirst));
     } catch (IOException e) {
-      LOG.warn("a restart will forget that show {} is warm: {}", latest.id, Causes.describe(e));
+      LOG.warn("a restart will forget which shows are warm: {}", Causes.describe(e));
     }
   }
 }

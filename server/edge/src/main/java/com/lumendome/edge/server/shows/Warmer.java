@@ -123,6 +123,7 @@ public final class Warmer {
     WarmPlan plan = plan(standing(followed), nowMs);
     enforce(plan);
     if (caughtUp) {
+      warmed.noteRoomOf(plan.kept().stream().filter(Claim::hasItsRoom).map(Claim::show).toList());
       startWork(plan);
     }
   }
@@ -272,7 +273,11 @@ public final class Warmer {
       if (earlier == null || !earlier.runs() || earlier.order.givenMs() < order.givenMs()) {
         cancel(claim.show());
         boolean again = claim.wasFulfilled() || (earlier != null && earlier.standsFor(order, true));
-        start(order, true, again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
+        start(
+            order,
+            claim.mbps(),
+            true,
+            again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
       }
     }
   }
@@ -289,7 +294,7 @@ public final class Warmer {
     setbacks.forget(order.show());
     enforce(planWith(order, standing(followed), System.currentTimeMillis()));
     cancel(order.show());
-    return start(order, isNamed, PlacementJob.Kind.ORDERED);
+    return start(order, order.mbps(), isNamed, PlacementJob.Kind.ORDERED);
   }
 
   /** Returns whether it was under way. */
@@ -299,7 +304,7 @@ public final class Warmer {
     return underWay;
   }
 
-  private Job start(WarmOrder order, boolean isNamed, PlacementJob.Kind kind) {
+  private Job start(WarmOrder order, double mbps, boolean isNamed, PlacementJob.Kind kind) {
     Manifest manifest = claims.manifest(order.show());
     // A site's machines share the rate as they share the show.
     double share =
@@ -310,7 +315,7 @@ public final class Warmer {
             manifest.id(),
             kind,
             order.byMs(),
-            order.mbps() > 0 ? order.mbps() * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
+            mbps > 0 ? mbps * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
     Job job = new Job(order, isNamed, manifest.segments(), work, new CompletableFuture<>());
     ended.thenAcceptAsync(failure -> finish(job, manifest, failure), Thread::startVirtualThread);

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
 import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.Digest;
+import com.lumendome.node.placement.OrderLabels;
 import com.lumendome.node.placement.WarmOrder;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -81,6 +83,38 @@ class WarmPlanTest {
   }
 
   @Test
+  void aLostFileDoesNotBringAReplacedShowBack() {
+    Claim replaced = watched(warmed(ordered("replaced", 40, 1, 1, false)), false);
+    Claim whole = warmed(ordered("damaged", 40, 2, 2, false));
+    Warmed note = Objects.requireNonNull(whole.warmed()).withRoom(true);
+    Claim damaged = new Claim(ID, "damaged", 40, false, 2, whole.orders(), note);
+
+    assertThat(kept(9, replaced, damaged, warmed(ordered("third", 40, 3, 3, true))))
+        .containsExactly("third", "damaged");
+  }
+
+  @Test
+  void theVersionsOfOneCommandReplaceOthersTogether() {
+    List<String> labels = OrderLabels.withShows(List.of(), List.of(), List.of(ID, ID));
+    Claim other = watched(warmed(ordered("other", 40, 1, 1, false)), true);
+    Claim first =
+        warmed(ordered("first", 40, 2, 2, true))
+            .with(List.of(new WarmOrder(ID, labels, 2, 0, 2, 0, true)));
+
+    assertThat(kept(9, other, first, ordered("second", 40, 3, 3, true)))
+        .containsExactly("second", "first");
+  }
+
+  @Test
+  void aShowingLeavesTheOperatorsRateAlone() {
+    WarmOrder slow = new WarmOrder(ID, List.of(), 1, 0, 1, 2, false);
+    Claim gala =
+        ordered("gala", 60, 1, 1, false).with(List.of(slow, WarmOrder.forShowing(ID, 5, 99)));
+
+    assertThat(gala.mbps()).isEqualTo(2);
+  }
+
+  @Test
   void ofTwoOrdersToReplaceAtOneTimeTheOneGivenLastWins() {
     Claim old = warmed(ordered("old", 60, 1, 1, false)).with(replacingLater(2));
     Claim newest = ordered("newest", 60, 3, 3, true).with(replacingLater(3));
@@ -109,7 +143,7 @@ class WarmPlanTest {
             true,
             0,
             List.of(),
-            new Warmed(ID, "gala", 60, Instant.EPOCH, true, null));
+            new Warmed(ID, "gala", 60, Instant.EPOCH, true, null, null));
 
     assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
     assertThat(kept(RECENT_MS, cancelled)).isEmpty();
@@ -136,7 +170,7 @@ class WarmPlanTest {
   private static Claim warmed(Claim claim) {
     long atMs = claim.orders().getFirst().givenMs();
     Warmed warmed =
-        new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs);
+        new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs, null);
     return new Claim(ID, claim.title(), claim.bytes(), true, (double) atMs, claim.orders(), warmed);
   }
 }

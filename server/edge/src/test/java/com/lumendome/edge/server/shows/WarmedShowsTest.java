@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class WarmedShowsTest {
   private static final WarmedShows.Warmed GALA =
-      new WarmedShows.Warmed(Digest.ZERO.toString(), "gala", 9, Instant.EPOCH, true, 0L);
+      new WarmedShows.Warmed(Digest.ZERO.toString(), "gala", 9, Instant.EPOCH, true, 0L, true);
 
   @TempDir Path folder;
 
