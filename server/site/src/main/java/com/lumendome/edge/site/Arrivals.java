@@ -115,17 +115,16 @@ final class Arrivals {
 
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
-    AdmissionState place = null;
-    boolean promised = line.keepsPlaceOf(session.viewer) || session.hello.can(Ability.INVITED);
-    if (line.letsPass(session.viewer, rate, nowUs)
+    AdmissionState kept = draining ? null : line.placeKeptFor(session.viewer, nowUs);
+    AdmissionState place = kept == null ? null : readmit(kept, rate);
+    boolean promised = session.hello.can(Ability.INVITED);
+    if (place == null
+        && line.letsPass(session.viewer, rate, nowUs)
         && (promised || !admission.siblingsMayHaveTakenRoomOf(session.viewer, rate))) {
-      // A reloaded page does not know on what ground it had its place.
-      Need need =
-          line.keepsPlaceOf(session.viewer) && !draining ? Need.LAST_RESORT : session.hello.need();
       place =
           session.hello.can(Ability.INVITED)
               ? admitInvited(session, rate, draining, nowUs)
-              : admission.admit(session, need, rate, draining, nowUs);
+              : admission.admit(session, session.hello.need(), rate, draining, nowUs);
     }
     if (place == null) {
       refuse(session, nowUs);
@@ -139,6 +138,12 @@ final class Arrivals {
       roster.add(session);
       ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
     }
+  }
+
+  /** Hands a kept place back on its old ground. Null if a failover has filled the link since. */
+  private @Nullable AdmissionState readmit(AdmissionState kept, double rate) {
+    kept.baseBytesPerSecond = 0; // Nothing is booked for a place that is empty.
+    return !admission.isOverworked() && admission.rebook(kept, rate) ? kept : null;
   }
 
   private @Nullable AdmissionState admitInvited(

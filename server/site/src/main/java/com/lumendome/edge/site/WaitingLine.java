@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
@@ -12,6 +13,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The viewers that have found no place here or anywhere else. A place that comes free is kept for
@@ -87,9 +89,9 @@ final class WaitingLine {
     }
   }
 
-  /** A connection is ending. If that was unasked and others wait, its place is kept for a while. */
+  /** A connection is ending. If that was unasked, a place that it could lose is kept a while. */
   void keepPlaceOf(Session session, long nowUs) {
-    if ((!line.isEmpty() || admission.isFullWithSiblings())
+    if ((!line.isEmpty() || admission.isFullWithSiblings() || wouldRefuseItAgain())
         && session.equals(roster.of(session.viewer))
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)
@@ -99,6 +101,11 @@ final class WaitingLine {
       line.putFirst(session.viewer, waiter);
       kept.add(waiter);
     }
+  }
+
+  /** After a failover, the site holds more viewers than it would admit. */
+  private boolean wouldRefuseItAgain() {
+    return !admission.isOverworked() && !admission.hasPlaces(0, 0);
   }
 
   /** The base rates of the kept places, which the site's other machines must not give away. */
@@ -114,9 +121,11 @@ final class WaitingLine {
         && session.bid().windows().isEmpty();
   }
 
-  boolean keepsPlaceOf(String viewer) {
+  @Nullable AdmissionState placeKeptFor(String viewer, long nowUs) {
     Waiter waiter = line.get(viewer);
-    return waiter != null && waiter.hadPlace;
+    return waiter != null && waiter.hadPlace && !waiter.isGone(nowUs)
+        ? waiter.refused.place()
+        : null;
   }
 
   void leave(String viewer) {

@@ -352,6 +352,27 @@ class ClaimsTest {
     assertThat(admitted("away", 1, LAST_RESORT)).hasSize(1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 1", "false, 0", "false, 1"})
+  void whoeverReconnectsWhileTheReserveIsInUseGetsItsPlaceBack(boolean displaced, int waiting) {
+    List<Viewer> residents = admitted("v", 20, NEWCOMER);
+    reports.remove("s2");
+    run(750);
+    List<Viewer> fled = admitted("away", 100, LAST_RESORT);
+    report("s2", Condition.WELL, Room.DISPLACED, names("new", 20));
+    report("s3", Condition.WELL, Room.DISPLACED, names("near", 20));
+    run(10_000);
+    assertThat(admitted("waiter", waiting, LAST_RESORT)).isEmpty();
+
+    Viewer leaving = (displaced ? fled : residents).getLast();
+    rig.site.closed(leaving.session);
+    run(500);
+
+    assertThat(admitted("waiter", 1, LAST_RESORT)).isEmpty();
+    assertThat(rig.join(leaving.session.viewer, NEWCOMER).closed).isFalse();
+    assertThat(rig.site.viewers()).isEqualTo(residents.size() + fled.size());
+  }
+
   @Test
   void aRushOfViewersThatSayTheyWereKeptWaitingCostsOnlyTheirShare() {
     SiteRig large = new SiteRig(new Auction(), 200);
