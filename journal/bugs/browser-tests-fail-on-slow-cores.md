@@ -1,4 +1,4 @@
-# Three browser tests failed by chance
+# Browser tests failed by chance
 
 **Found by** a whole run of the tests on a machine that was about a fifth slower than before. Only the third test's message was kept.
 
@@ -7,3 +7,9 @@
 **`BrowserMessagesIT`.** There are two likely causes. Beside a busy loop, one test reloaded the page as a showing ended, before the page had noted that. It then played only the last moment, which the test missed, so it now waits for the note. Another test encoded 8 s of AV1, which took 121 s of its 180 on a faster day, and the class ran 80 s longer than usual when it failed. The film is now 1 s, repeated for 8, and that test takes 40 s.
 
 **`DashboardNetworkIT`.** It expected "went silent, with 4 viewers", and the page said 3. A record of the rows showed that players do leave a cold site and come back: s2 had 3, and then 4. The test now takes the count that s2's row last showed, and demands the same of the event and of the neighbors' counts of those they took in.
+
+Two more failed once each in later runs. Their causes are read, and were not reproduced.
+
+**`BrowserViewerIT#aSiteIsKnownByItsIdBehindABalancer`** counted two moves for one. A page rightly leaves a site that is slow to start it, so the test now warms the neighbors, draws a small picture, and counts from the moment at which it closes the socket. It still allows exactly one move.
+
+**`StereoShowIT#soInAv1`** took a blank first frame for a drawn one. The sample draws a whole frame or none, but its recording is lossy, and the test knew a blank frame by a value of exactly 0. It now allows 16, where a drawn one has over 70.

@@ -47,6 +47,8 @@ class BrowserViewerIT {
   private static final int BASE_PIECE = 5;
   private static final int TILE_PIECE = 6;
 
+  private static final String DRAW_LITTLE = "scene.style.width = scene.style.height = '50px'";
+
   /** Even an idle site sends no more than this where the head is unlikely to turn. */
   private static final String OUT_OF_VIEW = "^[0-3]$";
 
@@ -303,14 +305,9 @@ class BrowserViewerIT {
 
   @Test
   void aFrozenSiteIsLeftByWayOfTheStandby() throws Exception {
-    // A cold standby, or one that the drawing starves, answers late, and the page rightly dials.
-    for (String site : List.of("s2", "s3")) {
-      try (HeadsetPlayer earlier = new Viewing(cluster.ticket("at-" + site), plain(site)).open()) {
-        await().atMost(Duration.ofSeconds(40)).until(() -> earlier.frame().isPresent());
-      }
-    }
+    warmTheNeighbors();
     watch(link("gus", "--site", "s1"));
-    browser.driver.executeScript("scene.style.width = scene.style.height = '50px'");
+    browser.driver.executeScript(DRAW_LITTLE);
     browser.awaitText("#buffer", "^(9|1[0-9])\\.");
     awaitSharpPlayAtS1();
     // A standby's word counts only against a site that it has heard, and that is not short of CPU.
@@ -355,6 +352,7 @@ class BrowserViewerIT {
 
   @Test
   void aSiteIsKnownByItsIdBehindABalancer() throws Exception {
+    warmTheNeighbors();
     // Home is the worst of balancers: it leads to the site that the viewer is at already.
     String balancer =
         """
@@ -368,9 +366,12 @@ class BrowserViewerIT {
     try (AutoCloseable _ = browser.beforeEachPage(balancer)) {
       watch(URI.create(link("kay").toString().replaceFirst("&site.*", "&site=ws://localhost:1")));
     }
+    browser.driver.executeScript(DRAW_LITTLE);
     browser.awaitTrue("dials > 1");
     awaitSharpPlayAtS1();
-    browser.driver.executeScript("granting.close()");
+    // A slow start may have moved the page already.
+    Object oneMoveMore =
+        browser.driver.executeScript("granting.close(); return 1 + Number(moves.textContent)");
     browser.awaitText("#site", "^s[23]");
     double before = browser.number("balanced");
     browser.awaitTrue("balanced > " + before);
@@ -380,7 +381,7 @@ class BrowserViewerIT {
         .untilAsserted(
             () ->
                 assertThat(browser.texts("#state, #stalls, #moves"))
-                    .containsExactly("playing", "0", "1"));
+                    .containsExactly("playing", "0", String.valueOf(oneMoveMore)));
   }
 
   @Test
@@ -475,6 +476,15 @@ class BrowserViewerIT {
   /**
    * The page's first dial may have been overtaken, so only a sharp tile shows which socket plays.
    */
+  /** A cold site, or one that the drawing starves, answers late, and the page rightly dials on. */
+  private static void warmTheNeighbors() throws Exception {
+    for (String site : List.of("s2", "s3")) {
+      try (HeadsetPlayer earlier = new Viewing(cluster.ticket("at-" + site), plain(site)).open()) {
+        await().atMost(Duration.ofSeconds(40)).until(() -> earlier.frame().isPresent());
+      }
+    }
+  }
+
   private static void awaitSharpPlayAtS1() {
     browser.awaitText("body[data-state=playing] #site", "^s1$");
     browser.awaitTrue("window.granting?.url.startsWith('" + plain("s1") + "/')");

@@ -103,12 +103,15 @@ class StereoShowIT {
         .containsPattern("[1-9][0-9]* frames have sharp tiles");
 
     // Of 11 x 9 blocks, these two lie above and below the middle. Frames before the first are
-    // blank.
+    // blank, but for the noise of the recording.
     byte[] v =
         new FfmpegDecoder(folder)
             .run(
                 "-i view.mp4 -vf scale=11:9:flags=area,format=yuv444p,extractplanes=v -f rawvideo");
-    assertThat(IntStream.range(0, v.length / 99).map(frame -> 99 * frame).filter(at -> v[at] != 0))
+    assertThat(
+            IntStream.range(0, v.length / 99)
+                .map(frame -> 99 * frame)
+                .filter(at -> (v[at] & 0xff) > 16))
         .isNotEmpty()
         .allSatisfy(
             at -> {
