@@ -6,4 +6,8 @@
 
 **Cause,** by reading. `WarmCommand.order` stores the ids of the site's machines at that moment, and not the site's id.
 
-**Open.**
+**Fix.** An order for all machines of a site also carries the label `site:ID`, which any later machine of that site follows. The machines' ids stay beside it, for edges of 0.6.0. An order that 0.6.0 gave has no label, and keeps its machines until it lapses.
+
+**Other ways.** The bare id would not do, since a machine may have its site's id and then stands for itself alone.
+
+**Test.** `SitePlacementTest.anOrderForASiteHoldsAtAMachineThatJoinsItLater`.

@@ -142,7 +142,12 @@ public final class EdgeServer {
     warmer.addTo(node.routes());
     node.own(
         new SitePlacement(
-            node.id(), () -> node.cluster().sites().size(), access.log(), cache, warmer));
+            node.id(),
+            () -> node.cluster().site(node.id()).machines().site(),
+            () -> node.cluster().sites().size(),
+            access.log(),
+            cache,
+            warmer));
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());

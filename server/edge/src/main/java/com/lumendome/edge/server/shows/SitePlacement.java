@@ -25,6 +25,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -57,14 +58,19 @@ public final class SitePlacement implements AutoCloseable {
   private final Cache cache;
   private final Map<Digest, Long> unreportedSeconds = new HashMap<>();
 
-  public SitePlacement(String edge, IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
-
+  public SitePlacement(
+      String edge,
+      Supplier<String> site,
+      IntSupplier edges,
+      ControlLog log,
+      Cache cache,
+      Warmer warmer) {
     this.log = log;
     this.cache = cache;
     timer.scheduleWithFixedDelay(
         () ->
             warmer.follow(
-                horizonMs -> schedule(log, edge, edge, System.currentTimeMillis(), horizonMs),
+                horizonMs -> schedule(log, edge, site.get(), System.currentTimeMillis(), horizonMs),
                 log.caughtUp()),
         0,
         1,
