@@ -369,9 +369,7 @@ class BrowserViewerIT {
     browser.driver.executeScript(DRAW_LITTLE);
     browser.awaitTrue("dials > 1");
     awaitSharpPlayAtS1();
-    // A slow start may have moved the page already.
-    Object oneMoveMore =
-        browser.driver.executeScript("granting.close(); return 1 + Number(moves.textContent)");
+    browser.driver.executeScript("granting.close()");
     browser.awaitText("#site", "^s[23]");
     double before = browser.number("balanced");
     browser.awaitTrue("balanced > " + before);
@@ -381,7 +379,7 @@ class BrowserViewerIT {
         .untilAsserted(
             () ->
                 assertThat(browser.texts("#state, #stalls, #moves"))
-                    .containsExactly("playing", "0", String.valueOf(oneMoveMore)));
+                    .containsExactly("playing", "0", "1"));
   }
 
   @Test
@@ -473,9 +471,6 @@ class BrowserViewerIT {
     browser.find("#show-figures").click();
   }
 
-  /**
-   * The page's first dial may have been overtaken, so only a sharp tile shows which socket plays.
-   */
   /** A cold site, or one that the drawing starves, answers late, and the page rightly dials on. */
   private static void warmTheNeighbors() throws Exception {
     for (String site : List.of("s2", "s3")) {
@@ -485,6 +480,9 @@ class BrowserViewerIT {
     }
   }
 
+  /**
+   * The page's first dial may have been overtaken, so only a sharp tile shows which socket plays.
+   */
   private static void awaitSharpPlayAtS1() {
     browser.awaitText("body[data-state=playing] #site", "^s1$");
     browser.awaitTrue("window.granting?.url.startsWith('" + plain("s1") + "/')");
