@@ -21,8 +21,8 @@ import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.OriginReleases;
 import com.lumendome.node.tickets.RevocationKey;
-import com.lumendome.node.tickets.SaleEpochs;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -140,7 +140,7 @@ class ControlLogIT {
     }
     start("registrar1", "registrar2", "registrar3");
     assertThatAnOriginKeepsItsKeys();
-    await().atMost(PATIENCE).until(() -> SaleEpochs.noteFirstNaming(log, "origin2").isEmpty());
+    await().atMost(PATIENCE).until(() -> OriginReleases.noteUpgrade(log, "origin2").isEmpty());
   }
 
   private void assertThatAnOriginKeepsItsKeys() throws IOException {

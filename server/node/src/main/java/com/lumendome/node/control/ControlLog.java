@@ -55,6 +55,11 @@ public interface ControlLog extends Proposer {
     return false;
   }
 
+  /** Where this follower's copy ended at its start, if release 0.6.0 had written it, or else 0. */
+  default long indexLeftByEarlierRelease() {
+    return 0;
+  }
+
   /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
   void onChange(Runnable listener);
 }

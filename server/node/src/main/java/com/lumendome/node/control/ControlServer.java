@@ -8,7 +8,6 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogFile;
-import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.replica.LogFollower;
 import com.lumendome.node.control.replica.LogMember;
 import com.lumendome.node.control.replica.LogReplica;
@@ -62,9 +61,9 @@ public final class ControlServer extends ThreadHost {
   public static ControlLog follow(Node node) {
     LogFile file = open(node, "");
     ControlServer host = node.own(new ControlServer(node));
-    LogHistory found = file.load().history();
     return host.run(
-        new LogFollower(node.id(), host, file, found, ControlParts.all(), host::relays), () -> {});
+        new LogFollower(node.id(), host, file, file.load(), ControlParts.all(), host::relays),
+        () -> {});
   }
 
   /** For a registrar, before {@link Node#start}. Only those of the first group hold the log. */

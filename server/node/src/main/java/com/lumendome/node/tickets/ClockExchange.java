@@ -26,7 +26,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,7 +51,12 @@ final class ClockExchange implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(ClockExchange.class);
 
-  record Told(Map<String, Reading> clocks) {
+  /**
+   * A node's answer.
+   *
+   * @param namesEpochs true, except that release 0.6.0 does not say; see {@link OriginReleases}
+   */
+  record Told(Map<String, Reading> clocks, @Nullable Boolean namesEpochs) {
     Told {
       clocks = Map.copyOf(clocks);
     }
@@ -68,6 +75,8 @@ final class ClockExchange implements AutoCloseable {
   }
 
   private final Node node;
+  private final LongSupplier logIndex;
+  private final OriginReleases releases;
   private final OriginClocks clocks = new OriginClocks();
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
@@ -79,12 +88,15 @@ final class ClockExchange implements AutoCloseable {
 
   private Map<String, Long> saved = Map.of();
 
-  ClockExchange(Node node) {
+  ClockExchange(Node node, LongSupplier logIndex, OriginReleases releases) {
     this.node = node;
+    this.logIndex = logIndex;
+    this.releases = releases;
     if (!node.membership().isOrigin()) {
       restore();
     }
-    node.routes().get(PATH, Access.NODE, _ -> Response.json(new Told(heard().readings(nowMs()))));
+    node.routes()
+        .get(PATH, Access.NODE, _ -> Response.json(new Told(heard().readings(nowMs()), true)));
     asker.start();
   }
 
@@ -176,18 +188,19 @@ final class ClockExchange implements AutoCloseable {
    * of TCP and TLS, so its middle is over a round trip too early.
    */
   private CompletableFuture<Boolean> hear(String partner) {
+    long askedAtIndex = logIndex.getAsLong();
     long askedMs = nowMs();
     return node.client()
         .get(partner, PATH, PROMPT_MS)
         .thenApply(
             json -> {
               long arrivedMs = nowMs();
+              Told told = Json.read(json, Told.class);
+              releases.saw(partner, told.namesEpochs() != null, askedAtIndex);
               if (met.add(partner) || arrivedMs - askedMs > PROMPT_MS) {
                 return false;
               }
-              Json.read(json, Told.class)
-                  .clocks()
-                  .forEach((origin, at) -> clocks.hear(origin, at, askedMs, arrivedMs));
+              told.clocks().forEach((origin, at) -> clocks.hear(origin, at, askedMs, arrivedMs));
               return true;
             });
   }

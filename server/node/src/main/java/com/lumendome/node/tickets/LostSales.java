@@ -93,10 +93,6 @@ final class LostSales {
     return log.part(AccessState.KIND).noted(KEPT_BY + origin) >= lastLossIndex(log);
   }
 
-  static boolean mayHaveBeenRestored(AccessState state) {
-    return state.noted(UNSURE_AT) > 0;
-  }
-
   private static long lastLossIndex(ControlLog log) {
     long rebuiltAt = log.index() / LogPosition.GENERATION * LogPosition.GENERATION;
     return Math.max(rebuiltAt, log.part(AccessState.KIND).noted(UNSURE_AT));

@@ -48,11 +48,14 @@ public final class NodeAccess {
     this.node = node;
     this.log = log;
     reads = new SaleReads(log);
-    clocks = node.own(new ClockExchange(node));
+    OriginReleases releases = new OriginReleases();
+    releases.saw(node.id(), false, log.indexLeftByEarlierRelease());
+    clocks = node.own(new ClockExchange(node, log::index, releases));
     upkeep = node.own(new AccessUpkeep(node, log));
+    upkeep.add(releases::noteReturns);
     boolean isOrigin = node.membership().isOrigin();
     if (isOrigin) {
-      upkeep.add(_ -> SaleEpochs.noteFirstNaming(log, node.id()));
+      upkeep.add(_ -> OriginReleases.noteUpgrade(log, node.id()));
       upkeep.add(this::countHours);
     } else {
       boolean isNewFolder = log.index() == 0 && !upkeep.isUpgrading();

@@ -13,9 +13,6 @@ import java.util.List;
  * an earlier epoch came before the sale, and a backup that has the entry knows that epoch.
  */
 public final class SaleEpochs {
-  /** Notes the serial from which on all of an origin's tickets have a list of epochs. */
-  private static final String NAMED_FROM = "epochs-named-by-";
-
   private SaleEpochs() {}
 
   /** For a ticket that is being sold. */
@@ -35,30 +32,17 @@ public final class SaleEpochs {
             .distinct()
             .toList();
     // A snapshot from a node of 0.6.0 takes the epochs from an origin that has known them.
-    boolean forgotten = epochs.isEmpty() && state.noted(NAMED_FROM + ticket.issuer()) > 0;
+    boolean forgotten = epochs.isEmpty() && OriginReleases.wasUpgraded(state, ticket.issuer());
     return ticket.inEpochs(forgotten ? List.of(Ancestry.NO_EPOCH) : epochs);
-  }
-
-  /** An origin's duty in the {@link AccessUpkeep}. */
-  public static List<AccessChange> noteFirstNaming(ControlLog log, String origin) {
-    AccessState state = log.part(AccessState.KIND);
-    long serial = AccessState.serialAt(log.index());
-    return state.noted(NAMED_FROM + origin) > 0 || state.epochOf(serial) == Ancestry.NO_EPOCH
-        ? List.of()
-        : List.of(AccessChange.noting(NAMED_FROM + origin, serial));
   }
 
   /**
    * Up to which serial this copy's entries are known to have come before the sale. That is less
    * than its own {@code serial} if a restore has lost the sale, or this copy lags.
    */
-  static long precedingSerial(AccessState state, Ticket ticket, long serial) {
+  static long precedingSerial(AccessState state, Ticket ticket, long serial, long heardUpTo) {
     if (ticket.epochs().isEmpty()) {
-      long namedFrom = state.noted(NAMED_FROM + ticket.issuer());
-      // Where nothing can be lost, a later serial is from an origin that is back on 0.6.0.
-      return namedFrom == 0 || !LostSales.mayHaveBeenRestored(state)
-          ? serial
-          : Math.min(serial, namedFrom);
+      return OriginReleases.precedingSerial(state, ticket.issuer(), serial, heardUpTo);
     }
     long preceding = 0;
     for (long epoch : ticket.epochs()) {

@@ -115,7 +115,7 @@ public record TicketJudge(
     long serial = state.serialOf(ticket, cluster);
     boolean heardOfSale = hasRead || (!cluster.isEmpty() && serial <= heardUpTo);
     long revoked = state.revocationSerial(admitted.revocationKeys);
-    if (revoked > 0 && SaleEpochs.precedingSerial(state, ticket, serial) < revoked) {
+    if (revoked > 0 && SaleEpochs.precedingSerial(state, ticket, serial, heardUpTo) < revoked) {
       return Optional.of(
           heardOfSale || serial < revoked
               ? new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked)
@@ -134,7 +134,7 @@ public record TicketJudge(
             .findFirst()
             .orElse(null);
     if (show == null) {
-      return cancellation(ticket, serial, heardOfSale && log.caughtUp());
+      return cancellation(ticket, serial, heardUpTo, heardOfSale && log.caughtUp());
     }
     return Optional.of(
         ticket.showSerial() <= show.serial() || (heardOfSale && !ticket.epochs().isEmpty())
@@ -148,14 +148,16 @@ public record TicketJudge(
         .filter(showing -> showing.startMs() == ticket.extras().startMs());
   }
 
-  private Optional<Denial> cancellation(Ticket ticket, long soldAtSerial, boolean heardOfSale) {
+  private Optional<Denial> cancellation(
+      Ticket ticket, long soldAtSerial, long heardUpTo, boolean heardOfSale) {
     if (ticket.extras().showing().isEmpty()) {
       return Optional.empty();
     }
     Optional<Long> scheduledAt = showingOf(ticket).map(log.part(Showings.KIND)::indexOf);
     if (scheduledAt.isPresent()
         && AccessState.serialAt(scheduledAt.get())
-            <= SaleEpochs.precedingSerial(log.part(AccessState.KIND), ticket, soldAtSerial)) {
+            <= SaleEpochs.precedingSerial(
+                log.part(AccessState.KIND), ticket, soldAtSerial, heardUpTo)) {
       return Optional.empty();
     }
     return Optional.of(

@@ -24,7 +24,7 @@ class ClockExchangeTest {
     try (TestCluster cluster = new TestCluster(folder);
         Node origin = new Node(cluster.path, "origin1", Role.ORIGIN);
         Node site = new Node(cluster.path, "s1", Role.EDGE);
-        ClockExchange clocks = new ClockExchange(site)) {
+        ClockExchange clocks = new ClockExchange(site, () -> 0, new OriginReleases())) {
       AtomicBoolean first = new AtomicBoolean(true);
       origin
           .routes()
@@ -35,7 +35,7 @@ class ClockExchangeTest {
                 long nowMs = first.getAndSet(false) ? 0 : System.currentTimeMillis();
                 return Response.json(
                     new ClockExchange.Told(
-                        Map.of("origin1", new OriginClocks.Reading(nowMs, 0, 0L))));
+                        Map.of("origin1", new OriginClocks.Reading(nowMs, 0, 0L)), true));
               });
       origin.start();
       site.start();

@@ -9,8 +9,9 @@ public interface LogDisk {
    * What a node finds as it starts.
    *
    * @param term the highest that a member has seen; it may have voted in it
+   * @param byEarlierRelease whether 0.6.0 was the last to write it
    */
-  record Found(LogHistory history, int term, DiskTrust trust) {}
+  record Found(LogHistory history, int term, DiskTrust trust, boolean byEarlierRelease) {}
 
   /** What cannot be read counts as lost. */
   Found load();

@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * record:   length u32 | CRC32C u32 | kind u8 | body
  * SNAPSHOT: cluster utf | term i32 | index i64 | id i64 | members utf | state
  * ENTRY:    index i64 | term i32 | id i64 | after i64 | part utf | change
- * TERM:     term i32
+ * TERM:     term i32 | a byte that release 0.6.0 neither writes nor reads
  * SEAL:     the files' fingerprint utf | era utf
  * </pre>
  *
@@ -66,6 +66,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
   private volatile boolean written;
   private int loadedTerm;
+  private boolean byEarlierRelease;
   private boolean own;
 
   /**
@@ -137,7 +138,8 @@ public final class LogFile implements LogDisk, AutoCloseable {
       unseal();
     }
     DiskTrust sealed = own ? DiskTrust.OWN : DiskTrust.UNSURE;
-    Found found = new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed);
+    Found found =
+        new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed, byEarlierRelease);
     loaded = new LogHistory(LogSnapshot.NONE);
     return found;
   }
@@ -162,7 +164,10 @@ public final class LogFile implements LogDisk, AutoCloseable {
                   in.readLong(),
                   in.readInt(),
                   new LogChange(in.readLong(), in.readLong(), in.readUTF(), in.readAllBytes())));
-      case TERM -> loadedTerm = in.readInt();
+      case TERM -> {
+        loadedTerm = in.readInt();
+        byEarlierRelease = in.available() == 0;
+      }
       case SEAL ->
           sealedIn =
               Files.exists(sealFile) && in.readUTF().equals(fingerprint(file))
@@ -228,7 +233,12 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   @Override
   public void appendTerm(int term) throws IOException {
-    write(TERM, out -> out.writeInt(term));
+    write(
+        TERM,
+        out -> {
+          out.writeInt(term);
+          out.writeByte(0);
+        });
   }
 
   @Override

@@ -48,6 +48,7 @@ public final class LogFollower extends LogReplica {
   private final LogFeed feed;
   private final LogSaver saver;
   private final long startedMs;
+  private final long indexLeftByEarlierRelease;
   private LogHistory history;
 
   /** The nodes through which it hears the leader, its source last. Empty while it seeks one. */
@@ -64,12 +65,13 @@ public final class LogFollower extends LogReplica {
       String self,
       LogHost host,
       LogDisk disk,
-      LogHistory found,
+      LogDisk.Found found,
       List<PartKind<?>> kinds,
       Supplier<List<String>> relays) {
-    super(self, host, kinds, ControlState.after(kinds, found));
+    super(self, host, kinds, ControlState.after(kinds, found.history()));
     this.relays = relays;
-    history = found;
+    history = found.history();
+    indexLeftByEarlierRelease = found.byEarlierRelease() ? history.last().index() : 0;
     startedMs = host.nowMs();
     heardLeaderMs = startedMs;
     saver = new LogSaver(host, disk, () -> history);
@@ -90,6 +92,11 @@ public final class LogFollower extends LogReplica {
   @Override
   public boolean followsLeader() {
     return !via.isEmpty();
+  }
+
+  @Override
+  public long indexLeftByEarlierRelease() {
+    return indexLeftByEarlierRelease;
   }
 
   @Override

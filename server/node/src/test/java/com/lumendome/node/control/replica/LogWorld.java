@@ -121,7 +121,7 @@ final class LogWorld {
     List<String> relays = FOLLOWERS.stream().filter(other -> !other.equals(id)).toList();
     run.log =
         FOLLOWERS.contains(id)
-            ? new LogFollower(id, run, disk, disk.load().history(), KINDS, () -> relays)
+            ? new LogFollower(id, run, disk, disk.load(), KINDS, () -> relays)
             : new LogMember(id, run, disk, disk.load(), KINDS);
     running.put(id, run);
     run.after(0, run.log::start);

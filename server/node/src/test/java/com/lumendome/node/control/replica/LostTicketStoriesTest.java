@@ -10,13 +10,15 @@ import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
-import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
-import com.lumendome.node.tickets.SaleEpochs;
+import com.lumendome.node.tickets.OriginReleases;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A ticket whose sale a restored image has lost ends with what came after it, and nothing else. */
 class LostTicketStoriesTest {
@@ -65,20 +68,50 @@ class LostTicketStoriesTest {
     TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
 
     world.restartAllFrom(backup);
-    commit(AccessChange.noting("lost-sales-before", world.log("o1").index())::proposeTo);
-    SaleEpochs.noteFirstNaming(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
+    upgradeOrigin();
     assertThat(tickets.show("s1", ticket)).isEmpty();
     revokeInEpochs(1);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
-    assertThat(SaleEpochs.noteFirstNaming(world.log("o1"), "o1")).isEmpty();
+    assertThat(OriginReleases.noteUpgrade(world.log("o1"), "o1")).isEmpty();
   }
 
   @Test
-  void withNoRestoreAnOriginMayGoBackToTheLastRelease() {
-    SaleEpochs.noteFirstNaming(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
-    world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
+  void anOriginMayGoBackToTheLastReleaseAgainAndAgain() {
+    OriginReleases seen = new OriginReleases();
+    List<TicketJudge.Admitted> sold = new ArrayList<>();
+    upgradeOrigin();
+    for (String viewer : List.of("ann", "bob")) {
+      reboot();
+      putOriginBack(seen);
+      world.finish(world.log("s1").await(tickets.revoke(viewer).orThrow().index()));
+      sold.add(tickets.sellWithoutEpochs(viewer));
+      assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
 
-    assertThat(tickets.show("s1", tickets.sellWithoutEpochs("ann"))).isEmpty();
+      upgradeOrigin();
+      assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
+      assertThat(seen.noteReturns(world.log("s1").part(AccessState.KIND))).isEmpty();
+    }
+    revokeInEpochs(1);
+    assertThat(tickets.show("s1", sold.getFirst())).contains(Denial.Kind.TICKET);
+  }
+
+  /** The log passes the lost ticket's index before the return, or after it. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 0})
+  void aRevokedOneStaysEndedWhileItsOriginIsBack(int changesBefore) {
+    Map<String, SimulatedDisk> backup = reboot();
+    LongStream.range(0, 15).forEach(world::commit);
+    TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
+    world.restartAllFrom(backup);
+    upgradeOrigin();
+    revokeInEpochs(1);
+
+    LongStream.range(0, changesBefore).forEach(world::commit);
+    putOriginBack(new OriginReleases());
+    assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
+    upgradeOrigin();
+    LongStream.range(0, 20).forEach(world::commit);
+    assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
   }
 
   @Test
@@ -103,6 +136,18 @@ class LostTicketStoriesTest {
 
     reboot();
     assertThat(MEMBERS).filteredOn(id -> world.log(id).startedUnsure()).hasSizeGreaterThan(1);
+  }
+
+  private void upgradeOrigin() {
+    world.finish(world.log("o1").read());
+    OriginReleases.noteUpgrade(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
+  }
+
+  private void putOriginBack(OriginReleases seen) {
+    LogReplica site = world.log("s1");
+    seen.saw("o1", true, site.index());
+    seen.saw("o1", false, site.index());
+    seen.noteReturns(site.part(AccessState.KIND)).forEach(note -> commit(note::proposeTo));
   }
 
   private void revokeInEpochs(int epochs) {

@@ -41,7 +41,7 @@ final class SimulatedDisk implements LogDisk {
 
   @Override
   public Found load() {
-    return new Found(written.copy(), writtenTerm, trust);
+    return new Found(written.copy(), writtenTerm, trust, false);
   }
 
   @Override
