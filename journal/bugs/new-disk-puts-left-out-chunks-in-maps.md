@@ -10,6 +10,6 @@
 
 **Not chosen.** A mark in the chunk: 0.6.0 would reject the message. A note without an end for a peer's stream: amid a widening, a store that had not restarted would shut out its peers' chunks for good.
 
-**Cost.** With the setting, up to one note for each stream. Two gaps stay: a setting that was dropped before the upgrade left no note, and a backup holds none, since its chunks have no positions. The manual says to restore under the narrow setting.
+**Cost.** With the setting, up to one note for each stream. A setting that was dropped before the upgrade left no note. Backups needed [a fix of their own](restore-puts-left-out-chunks-in-maps.md).
 
 **Test.** `LedgerTest.aChunkThatWasLeftOutOfCrowdMapsStaysOutOnANewDisk`, which now copies the whole stream and not just its first entry, and the test after it.

@@ -14,6 +14,6 @@ Version 0.4.0 made no claims. So lists that name no store in common still pass i
 
 **Cost.** A delete that is copied from another group takes effect one round trip later. An old group is refused even if only the rebuilt stores have deleted a show. Its traces can be exported with a cluster file that lists it alone.
 
-**Limit.** Lists whose generations happen to be equal are joined, so an old group's chunks can outlast a delete that was made while it was away. An empty disk in a group that holds no chunk takes any list.
+**Limit.** Lists whose generations happen to be equal needed [a further fix](old-group-brings-deleted-show-back.md). An empty disk in a group that holds no chunk takes any list.
 
 **Tests.** `RebuiltClusterTest`.

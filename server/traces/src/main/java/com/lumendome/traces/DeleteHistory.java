@@ -1,11 +1,14 @@
 package com.lumendome.traces;
 
 import com.lumendome.media.Digest;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,6 +21,7 @@ public final class DeleteHistory {
   private final Set<DiskClaim> claims = new HashSet<>();
 
   private final Map<Digest, Integer> generations = new HashMap<>();
+  private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
 
   /** What to tell the operator of disks that {@link #clashesWith clash}. */
   public static String advice(String disks) {
@@ -34,6 +38,12 @@ public final class DeleteHistory {
     }
     ShowDelete.in(tombstone)
         .ifPresent(delete -> generations.merge(delete.show(), delete.generation(), Math::max));
+    DeleteIntent.in(tombstone)
+        .ifPresent(it -> intents.computeIfAbsent(it.delete(), _ -> new ArrayList<>()).add(it));
+  }
+
+  List<DeleteIntent> intents(ShowDelete delete) {
+    return List.copyOf(intents.getOrDefault(delete, List.of()));
   }
 
   /** A view of the highest of each show that has been deleted whole. */
@@ -52,10 +62,20 @@ public final class DeleteHistory {
   }
 
   /**
-   * Whether one side's delete of a show could erase what the other saved later. Disks of version
-   * 0.4.0 have no claims, so only the operator can {@link DiskClaim#adoption vouch} for them.
+   * Whether one side's delete of a show could erase what the other saved later, or miss what it
+   * saved earlier. Disks of version 0.4.0 have no claims, so only the operator can {@link
+   * DiskClaim#adoption vouch} for them.
    */
   public boolean clashesWith(DeleteHistory other) {
-    return !generations.equals(other.generations) && Collections.disjoint(claims, other.claims);
+    return Collections.disjoint(claims, other.claims) && !hasSameDeletes(other);
+  }
+
+  /** Two histories can give different deletes of a show the same generation. */
+  private boolean hasSameDeletes(DeleteHistory other) {
+    return generations.equals(other.generations)
+        && generations.entrySet().stream()
+            .map(last -> new ShowDelete(last.getKey(), last.getValue()))
+            .filter(last -> intents.containsKey(last) && other.intents.containsKey(last))
+            .noneMatch(last -> Collections.disjoint(intents(last), other.intents(last)));
   }
 }

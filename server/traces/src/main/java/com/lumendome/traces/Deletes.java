@@ -14,8 +14,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +28,10 @@ public final class Deletes {
   private final DeleteHistory history = new DeleteHistory();
   private final Map<Digest, Integer> generations = history.generations();
   private final Map<Digest, Integer> takenGenerations = new HashMap<>();
-  private final Map<ShowDelete, List<DeleteIntent>> intents = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
   private final Set<String> namelessBans = new HashSet<>();
   private final Map<Long, List<LeftOutOfMaps>> leftOut = new HashMap<>();
+  private final Map<Long, NavigableMap<Long, Long>> leftOutRuns = new HashMap<>();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
   private int count;
@@ -49,6 +51,12 @@ public final class Deletes {
       if (KnownGroups.isNote(tombstone)) {
         LeftOutOfMaps.in(tombstone)
             .ifPresent(it -> leftOut.computeIfAbsent(it.stream(), _ -> new ArrayList<>()).add(it));
+        LeftOutRun.in(tombstone)
+            .ifPresent(
+                run ->
+                    leftOutRuns
+                        .computeIfAbsent(run.stream(), _ -> new TreeMap<>())
+                        .merge(run.first(), run.last(), Math::max));
         DiskClaim.in(tombstone)
             .ifPresent(
                 claim ->
@@ -58,7 +66,7 @@ public final class Deletes {
         count++;
         ExpiryVote.in(tombstone).ifPresent(expiries::learn);
         ShowDelete.recordedIn(tombstone).ifPresent(this::take);
-        DeleteIntent.in(tombstone).ifPresent(this::announce);
+        DeleteIntent.in(tombstone).ifPresent(intent -> take(intent.delete()));
         NamelessBan.in(tombstone).ifPresent(ban -> namelessBans.add(ban.key()));
       }
     }
@@ -105,7 +113,7 @@ public final class Deletes {
   }
 
   public List<DeleteIntent> intents(ShowDelete delete) {
-    return List.copyOf(intents.getOrDefault(delete, List.of()));
+    return history.intents(delete);
   }
 
   public DiskClaim claimOn(String store) {
@@ -117,6 +125,12 @@ public final class Deletes {
     return leftOut.getOrDefault(stream, List.of()).stream()
         .filter(it -> number <= it.through())
         .map(LeftOutOfMaps::prefix);
+  }
+
+  public boolean isInLeftOutRun(long stream, long number) {
+    Map.Entry<Long, Long> run =
+        leftOutRuns.getOrDefault(stream, Collections.emptyNavigableMap()).floorEntry(number);
+    return run != null && number <= run.getValue();
   }
 
   public Set<Digest> wholeShows() {
@@ -155,11 +169,6 @@ public final class Deletes {
     return generation < generation(show)
         ? new ShowDelete(show, generation(show)).tombstone()
         : null;
-  }
-
-  private void announce(DeleteIntent intent) {
-    intents.computeIfAbsent(intent.delete(), _ -> new ArrayList<>()).add(intent);
-    take(intent.delete());
   }
 
   private void take(ShowDelete delete) {

@@ -8,6 +8,7 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.LeftOutOfMaps;
+import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -115,15 +116,11 @@ public final class Ledger {
    */
   public Position add(Entry entry) {
     Keyed keyed = Keyed.of(entry);
-    byte[] value = held.get(keyed.key());
-    if (value != null && !isDoomed(entry, Position.read(value))) {
-      return Position.read(value);
+    Position lasting = lastingPosition(entry, keyed.key());
+    if (lasting != null) {
+      return lasting;
     }
-    if (entry instanceof Chunk
-        && !entry.viewer().startsWith(mapViewerPrefix)
-        && lacksMapNote(ownStream, Long.MAX_VALUE)) {
-      add(new LeftOutOfMaps(ownStream, Long.MAX_VALUE, mapViewerPrefix).note());
-    }
+    noteSettingBefore(entry);
     Position position = new Position(ownStream, head(ownStream) + 1);
     write(position, keyed);
     return position;
@@ -171,6 +168,36 @@ public final class Ledger {
                         && !chunk.viewer().startsWith(mapViewerPrefix)
                         && index.has(chunk))) {
       add(new LeftOutOfMaps(stream, through, mapViewerPrefix).note());
+    }
+  }
+
+  /** Keeps those of the chunks that are new here out of crowd maps. They must be added next. */
+  public void leaveOutNext(List<Entry> chunks) {
+    long added =
+        chunks.stream().filter(chunk -> lastingPosition(chunk, Layout.key(chunk)) == null).count();
+    if (added > 0) {
+      chunks.forEach(this::noteSettingBefore);
+      long noteNumber = head(ownStream) + 1;
+      add(new LeftOutRun(ownStream, noteNumber + 1, noteNumber + added).note());
+    }
+  }
+
+  /** Whether a chunk that is here would stay out of crowd maps under any setting. */
+  public boolean isLeftOut(Chunk chunk) {
+    byte[] value = Objects.requireNonNull(held.get(Layout.key(chunk)));
+    return !index.notesAllow(chunk.viewer(), Position.read(value)) || !index.has(chunk);
+  }
+
+  private @Nullable Position lastingPosition(Entry entry, byte[] key) {
+    byte[] value = held.get(key);
+    return value == null || isDoomed(entry, Position.read(value)) ? null : Position.read(value);
+  }
+
+  private void noteSettingBefore(Entry entry) {
+    if (entry instanceof Chunk
+        && !entry.viewer().startsWith(mapViewerPrefix)
+        && lacksMapNote(ownStream, Long.MAX_VALUE)) {
+      add(new LeftOutOfMaps(ownStream, Long.MAX_VALUE, mapViewerPrefix).note());
     }
   }
 

@@ -148,7 +148,12 @@ public final class WindowIndex {
   }
 
   private boolean feedsMaps(String viewer, Position position) {
-    return viewer.startsWith(viewerPrefix)
+    return viewer.startsWith(viewerPrefix) && notesAllow(viewer, position);
+  }
+
+  /** Whether no note keeps the viewer's chunk at this position out. */
+  boolean notesAllow(String viewer, Position position) {
+    return !deletes.get().isInLeftOutRun(position.stream(), position.number())
         && deletes
             .get()
             .mapPrefixes(position.stream(), position.number())

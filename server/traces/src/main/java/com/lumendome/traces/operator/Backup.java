@@ -61,6 +61,7 @@ public final class Backup {
    * @param intents the stores' {@link DeleteIntent}s; null up to version 0.4.0
    * @param authority tells clusters apart: the digest of their {@code ca.pem}; null up to 0.4.0
    * @param heads those of the groups when it began; null up to 0.6.0
+   * @param leftOutParts those whose chunks crowd maps had left out; null up to 0.6.0
    */
   public record Summary(
       int format,
@@ -70,7 +71,8 @@ public final class Backup {
       int parts,
       @Nullable List<String> intents,
       @Nullable String authority,
-      @Nullable List<GroupHeads> heads) {}
+      @Nullable List<GroupHeads> heads,
+      @Nullable List<Integer> leftOutParts) {}
 
   private final Path folder;
   private final Map<String, Digest> sums = new HashMap<>();
@@ -122,7 +124,7 @@ public final class Backup {
     // Before the stores are read, or a show's delete could be here together with its chunks.
     Set<Entry> logged = client.log().finished();
     List<GroupHeads> heads = client.heads();
-    MergedRead read = client.readAll();
+    MergedRead read = client.readAllMarked();
     Set<Entry> news = DeleteLog.portable(read.deletes());
     news.addAll(ShowHistory.in(read.deletes().all()));
     news.removeAll(logged);
@@ -145,15 +147,17 @@ public final class Backup {
     Set<Entry> deletes = DeleteLog.portable(read.deletes());
     deletes.addAll(moreDeletes);
     StringBuilder sums = new StringBuilder(save(folder, DELETES, Entry.encodeAll(deletes)));
-    ByteArrayOutputStream part = new ByteArrayOutputStream();
+    ByteArrayOutputStream inMaps = new ByteArrayOutputStream();
+    ByteArrayOutputStream leftOut = new ByteArrayOutputStream();
+    List<Integer> leftOutParts = new ArrayList<>();
     long chunks = 0;
     int parts = 0;
-    for (boolean ended = false; !ended; part.reset()) {
-      while (!ended && part.size() < PART_BYTES) {
+    for (boolean ended = false; !ended; inMaps.reset(), leftOut.reset()) {
+      while (!ended && inMaps.size() + leftOut.size() < PART_BYTES) {
         Entry.Chunk chunk = read.next();
         ended = chunk == null;
         if (chunk != null) {
-          part.writeBytes(chunk.encode());
+          (read.wasLeftOut() ? leftOut : inMaps).writeBytes(chunk.encode());
           chunks++;
         }
       }
@@ -161,7 +165,11 @@ public final class Backup {
         throw new IOException(
             folder + " is no whole backup, so remove it: " + String.join("; ", read.gaps()));
       }
-      sums.append(save(folder, partName(++parts), part.toByteArray()));
+      sums.append(save(folder, partName(++parts), inMaps.toByteArray()));
+      if (leftOut.size() > 0) {
+        sums.append(save(folder, partName(++parts), leftOut.toByteArray()));
+        leftOutParts.add(parts);
+      }
       if (!ended) {
         progress.accept(chunks);
       }
@@ -173,7 +181,8 @@ public final class Backup {
             .sorted()
             .toList();
     Summary summary =
-        new Summary(FORMAT, began, chunks, deletes.size(), parts, intents, authority, heads);
+        new Summary(
+            FORMAT, began, chunks, deletes.size(), parts, intents, authority, heads, leftOutParts);
     sums.append(save(folder, SUMMARY, Json.write(summary)));
     save(folder, SUMS, sums.toString().getBytes(UTF_8));
     AtomicFiles.sync(AtomicFiles.folderOf(folder));
@@ -190,6 +199,10 @@ public final class Backup {
       throw notWhole(DELETES + " holds something else");
     }
     return new HashSet<>(entries);
+  }
+
+  boolean isLeftOut(int part) {
+    return summary.leftOutParts != null && summary.leftOutParts.contains(part);
   }
 
   /** Parts count from 1. */

@@ -10,9 +10,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -39,9 +41,12 @@ public final class MergedRead {
   private final List<StoreCursor> cursors = new ArrayList<>();
 
   private final Set<String> clashes = new TreeSet<>();
+  private final Set<List<String>> compared = new HashSet<>();
 
   /** They sort before all chunks, so a store that has missed a delete cannot undo it. */
   private final Deletes deletes = new Deletes();
+
+  private boolean leftOut;
 
   public MergedRead(List<List<String>> storeGroups, StorePages pages) {
     this(storeGroups, pages, Duration.ZERO);
@@ -80,14 +85,28 @@ public final class MergedRead {
   public @Nullable Chunk next() {
     deletes();
     for (StoreCursor.Row row; (row = least()) != null; ) {
-      if (deletes.eraserOf(row.entry()) == null) {
+      boolean hidden = deletes.eraserOf(row.entry()) != null;
+      if (hidden || deletes.generation(row.entry().show()) > 0) {
+        noteClashes(row);
+      }
+      if (!hidden) {
+        leftOut = isMarked(row);
         skip(row);
         return (Chunk) row.entry();
       }
-      noteClashes(row);
       skip(row);
     }
     return null;
+  }
+
+  /** Whether a store has marked the last chunk of {@link #next} as left out of crowd maps. */
+  boolean wasLeftOut() {
+    return leftOut;
+  }
+
+  private boolean isMarked(StoreCursor.Row row) {
+    return cursors.stream()
+        .anyMatch(cursor -> isAt(cursor, row) && Objects.requireNonNull(cursor.peek()).leftOut());
   }
 
   /** For each group of which fewer than two stores were read this far, why. */
@@ -98,13 +117,16 @@ public final class MergedRead {
         .toList();
   }
 
-  /** Call for a chunk that a delete hides, since that may be a delete from before a rebuild. */
+  /**
+   * Call for a chunk that a delete hides or seems to precede, since a rebuild may lie between them.
+   */
   private void noteClashes(StoreCursor.Row row) {
     for (GroupRead holder : groups) {
+      if (!holder.isAt(row) || !compared.add(holder.stores())) {
+        continue;
+      }
       for (GroupRead other : groups) {
-        if (holder.isAt(row)
-            && !holder.equals(other)
-            && holder.history().clashesWith(other.history())) {
+        if (!holder.equals(other) && holder.history().clashesWith(other.history())) {
           clashes.add(
               DeleteHistory.advice(
                   "the disks of %s and of %s"

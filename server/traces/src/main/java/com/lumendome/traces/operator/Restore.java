@@ -10,6 +10,7 @@ import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.operator.DeletedShows.Verdict;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.RestoreNote;
@@ -187,7 +188,12 @@ public final class Restore {
           }
         }
         erased += restore.repeatDeletes(chunks.stream());
-        saved += restore.sendChunks(chunks);
+        saved +=
+            restore.sendChunks(
+                chunks,
+                backup.isLeftOut(part)
+                    ? TraceServer.RESTORE_LEFT_OUT_PATH
+                    : TraceServer.RESTORE_PATH);
         done += chunks.size();
         if (done > 0) {
           progress.accept(done);
@@ -371,7 +377,7 @@ public final class Restore {
   private void sendToEveryGroup(Set<Entry> deletes) {
     for (List<Entry> batch :
         deletes.stream().gather(Gatherers.windowFixed(BATCH_DELETES)).toList()) {
-      groups.members().forEach(stores -> send(stores, () -> batch));
+      groups.members().forEach(stores -> send(stores, TraceServer.RESTORE_PATH, () -> batch));
     }
   }
 
@@ -387,19 +393,20 @@ public final class Restore {
                     : delete.show().toString()));
   }
 
-  private long sendChunks(List<Entry.Chunk> chunks) {
+  private long sendChunks(List<Entry.Chunk> chunks, String path) {
     // By the store to try first, which spreads the work as live uploads do.
     Map<List<String>, List<Entry.Chunk>> byStores =
         chunks.stream().collect(Collectors.groupingBy(chunk -> groups.forViewer(chunk.viewer())));
     return byStores.entrySet().stream()
         .gather(
             Gatherers.mapConcurrent(
-                Math.max(1, byStores.size()), share -> sendShare(share.getKey(), share.getValue())))
+                Math.max(1, byStores.size()),
+                share -> sendShare(share.getKey(), path, share.getValue())))
         .mapToLong(Long::longValue)
         .sum();
   }
 
-  private long sendShare(List<String> stores, List<Entry.Chunk> chunks) {
+  private long sendShare(List<String> stores, String path, List<Entry.Chunk> chunks) {
     long saved = 0;
     for (int from = 0, to = 0; from < chunks.size(); from = to) {
       for (int bytes = 0;
@@ -408,7 +415,7 @@ public final class Restore {
         bytes += chunks.get(to).encode().length;
       }
       List<Entry.Chunk> batch = chunks.subList(from, to);
-      saved += send(stores, () -> stillWanted(batch));
+      saved += send(stores, path, () -> stillWanted(batch));
     }
     return saved;
   }
@@ -431,7 +438,7 @@ public final class Restore {
         .toList();
   }
 
-  private long send(List<String> stores, Supplier<List<? extends Entry>> entries) {
+  private long send(List<String> stores, String path, Supplier<List<? extends Entry>> entries) {
     List<String> order =
         stores.stream().sorted(Comparator.comparing(Set.copyOf(failedStores)::contains)).toList();
     for (int attempt = 0; ; attempt++) {
@@ -441,7 +448,7 @@ public final class Restore {
           LockSupport.parkNanos(PAUSE.toNanos());
           known = learn();
         }
-        long saved = client.restore(store, entries.get());
+        long saved = client.restore(store, path, entries.get());
         failedStores.remove(store);
         return saved;
       } catch (IOException e) {

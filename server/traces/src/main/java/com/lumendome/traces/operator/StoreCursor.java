@@ -1,10 +1,12 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * in a rolling restart. It takes none of the other cursor's, or one store could count as two.
  */
 final class StoreCursor {
-  record Row(byte[] key, Entry entry) {}
+  record Row(byte[] key, Entry entry, boolean leftOut) {}
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -94,14 +96,25 @@ final class StoreCursor {
     return ended && !complete;
   }
 
+  private static List<Row> rowsOf(List<Entry> page) {
+    List<Row> rows = new ArrayList<>();
+    boolean afterMark = false;
+    for (Entry entry : page) {
+      boolean isMark = entry.equals(LeftOutRun.MARK);
+      if (!isMark) {
+        rows.add(new Row(Layout.key(entry), entry, afterMark));
+      }
+      afterMark = isMark;
+    }
+    return rows;
+  }
+
   private static CompletableFuture<List<Row>> fetch(
       StorePages pages, String store, byte @Nullable [] afterKey) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return pages.page(store, afterKey).stream()
-                .map(e -> new Row(Layout.key(e), e))
-                .toList();
+            return rowsOf(pages.page(store, afterKey));
           } catch (IOException e) {
             throw new CompletionException(e);
           }

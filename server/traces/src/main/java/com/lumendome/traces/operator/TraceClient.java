@@ -79,7 +79,16 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   public MergedRead readAll() {
-    return new MergedRead(groups, new UnbrokenPages(groups, this, this::lineage), RESTART_WAIT);
+    return readAll(this);
+  }
+
+  private MergedRead readAll(StorePages pages) {
+    return new MergedRead(groups, new UnbrokenPages(groups, pages, this::lineage), RESTART_WAIT);
+  }
+
+  /** It also tells which chunks crowd maps leave out, which costs the stores more. */
+  MergedRead readAllMarked() {
+    return readAll((store, afterKey) -> page(store, afterKey, "&marks=1"));
   }
 
   private long lineage(String store) throws IOException {
@@ -376,20 +385,25 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   /** Saves the entries on this store and a peer, and returns how many were not refused. */
-  long restore(String store, List<? extends Entry> entries) throws IOException {
+  long restore(String store, String path, List<? extends Entry> entries) throws IOException {
     try {
-      return Json.read(
-          client.call(store, "POST", TraceServer.RESTORE_PATH, Entry.encodeAll(entries)),
-          Long.class);
+      return Json.read(client.call(store, "POST", path, Entry.encodeAll(entries)), Long.class);
     } catch (HttpError e) {
-      throw new IOException(e.getMessage(), e);
+      throw new IOException(
+          e.status() == 404 ? store + " has not been upgraded yet" : e.getMessage(), e);
     }
   }
 
   @Override
   public List<Entry> page(String store, byte @Nullable [] afterKey) throws IOException {
+    return page(store, afterKey, "");
+  }
+
+  private List<Entry> page(String store, byte @Nullable [] afterKey, String options)
+      throws IOException {
     String query =
         "?groups=1&generations=1"
+            + options
             + (afterKey == null ? "" : "&after=" + HexFormat.of().formatHex(afterKey));
     try {
       return Entry.readAll(call(store, "GET", TraceServer.READ_PATH + query, new byte[0]));

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Member;
@@ -16,6 +17,7 @@ import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.ChunkCount;
@@ -38,6 +40,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,7 +52,9 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 
@@ -66,6 +71,9 @@ public final class TraceServer implements PeerMachine {
   public static final String FORGET_PATH = "/v1/traces/forget";
 
   public static final String RESTORE_PATH = "/v1/traces/restore";
+
+  /** Not a parameter of that path, which a store of 0.6.0 would ignore. */
+  public static final String RESTORE_LEFT_OUT_PATH = "/v1/traces/restore/left-out";
 
   /**
    * In an earlier version's backup, a tombstone's name may be the decomposed form of a viewer's,
@@ -144,6 +152,7 @@ public final class TraceServer implements PeerMachine {
         .get(SHOWS_PATH + "{show}", Access.OPERATOR, server::describeShow)
         .delete(SHOWS_PATH + "{show}/before/{generation}", Access.OPERATOR, server::deleteShow)
         .post(RESTORE_PATH, Access.OPERATOR, server::restore)
+        .post(RESTORE_LEFT_OUT_PATH, Access.OPERATOR, server::restoreLeftOut)
         .post(FORGET_PATH, Access.OPERATOR, server::forget);
     DeletesFeed.install(node, server.store, server::readClocks);
     node.readyUnless(server::problem);
@@ -242,8 +251,14 @@ public final class TraceServer implements PeerMachine {
             .map(key -> withGenerations ? key : Layout.inLastGeneration(key))
             .orElse(null);
     boolean withNotes = request.query("groups").isPresent();
+    boolean withMarks = request.query("marks").isPresent();
     List<Entry> page =
-        fromDisk(() -> store.read(after, PAGE_BYTES, withNotes)).orElseThrow(this::notReady);
+        fromDisk(
+                () ->
+                    store
+                        .read(after, PAGE_BYTES, withNotes)
+                        .map(plain -> withMarks ? marked(plain) : plain))
+            .orElseThrow(this::notReady);
     ByteArrayOutputStream body = new ByteArrayOutputStream(PAGE_BYTES);
     for (Entry entry : page) {
       body.writeBytes(
@@ -251,6 +266,17 @@ public final class TraceServer implements PeerMachine {
               .encode());
     }
     return Response.bytes("application/octet-stream", body.toByteArray());
+  }
+
+  private List<Entry> marked(List<Entry> page) {
+    List<Entry> marked = new ArrayList<>();
+    for (Entry entry : page) {
+      if (entry instanceof Entry.Chunk chunk && store.isLeftOut(chunk)) {
+        marked.add(LeftOutRun.MARK);
+      }
+      marked.add(entry);
+    }
+    return marked;
   }
 
   private Response heads(Request request) throws InterruptedException, ExecutionException {
@@ -354,12 +380,28 @@ public final class TraceServer implements PeerMachine {
   }
 
   private Response restore(Request request) throws InterruptedException, ExecutionException {
+    return Response.json(save(entriesIn(request)));
+  }
+
+  private Response restoreLeftOut(Request request) throws InterruptedException, ExecutionException {
+    List<Entry> chunks = entriesIn(request);
+    for (Entry entry : chunks) {
+      if (!(entry instanceof Entry.Chunk chunk)) {
+        throw new BadInputException("only a chunk can be left out of crowd maps");
+      }
+      TraceChunk _ = TraceChunk.decode(chunk.bytes());
+    }
+    return Response.json(
+        awaitSaved(chunks.size(), (done, nowUs) -> store.saveLeftOut(chunks, done, nowUs)));
+  }
+
+  private static List<Entry> entriesIn(Request request) {
     List<Entry> entries = Entry.readAll(request.body());
     if (entries.stream()
         .anyMatch(entry -> entry.viewer().getBytes(UTF_8).length > MAX_NAME_BYTES)) {
       throw new BadInputException("a viewer's name is too long");
     }
-    return Response.json(save(entries));
+    return entries;
   }
 
   private void saveOrFail(Tombstone tombstone) throws InterruptedException, ExecutionException {
@@ -368,18 +410,24 @@ public final class TraceServer implements PeerMachine {
     }
   }
 
-  /** Returns how many are saved. The others are refused for good. */
   private long save(List<? extends Entry> entries) throws InterruptedException, ExecutionException {
+    return awaitSaved(
+        entries.size(), (done, nowUs) -> entries.forEach(entry -> store.save(entry, done, nowUs)));
+  }
+
+  /** Returns how many of so many entries are saved. The others are refused for good. */
+  private long awaitSaved(int entries, ObjLongConsumer<Consumer<UploadResult>> saving)
+      throws InterruptedException, ExecutionException {
     BlockingQueue<UploadResult> results = new LinkedBlockingQueue<>();
     node.loop()
         .call(
             nowUs -> {
-              entries.forEach(entry -> store.save(entry, results::add, nowUs));
+              saving.accept(results::add, nowUs);
               return entries;
             })
         .get();
     long saved = 0;
-    for (int i = 0; i < entries.size(); i++) {
+    for (int i = 0; i < entries; i++) {
       UploadResult result = results.take();
       if (result == UploadResult.RETRY) {
         throw new HttpError(503, problem().orElse("no second store confirmed it"));

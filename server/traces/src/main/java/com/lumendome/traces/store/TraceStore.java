@@ -287,6 +287,34 @@ public final class TraceStore implements PeerMachine {
     }
   }
 
+  /** As {@link #save}, for each of a backup's chunks that crowd maps had left out. */
+  public void saveLeftOut(List<Entry> chunks, Consumer<UploadResult> done, long nowUs) {
+    List<Entry> wanted = chunks.stream().filter(it -> !ledger.deletes().refuses(it)).toList();
+    boolean takesAll =
+        pending.size() + wanted.size() <= PendingWrites.MAX_WAITING
+            && wanted.stream().allMatch(this::mayTake);
+    long failedBefore = failedWrites;
+    try {
+      if (takesAll) {
+        ledger.leaveOutNext(wanted);
+      }
+    } catch (WriteFailedException e) {
+      recover();
+    }
+    for (Entry chunk : chunks) {
+      // A failed write may have taken the note with it.
+      if (takesAll && failedWrites == failedBefore) {
+        save(chunk, done, nowUs);
+      } else {
+        pending.finish(done, UploadResult.RETRY);
+      }
+    }
+  }
+
+  public boolean isLeftOut(Entry.Chunk chunk) {
+    return ledger.isLeftOut(chunk);
+  }
+
   /**
    * As {@link Ledger#page}, but nothing while this store may lack a chunk or hold a deleted one.
    */

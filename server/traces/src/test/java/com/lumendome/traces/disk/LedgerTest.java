@@ -46,6 +46,22 @@ class LedgerTest {
         .containsExactly(Chunks.id(Chunks.of("ann", 1)));
   }
 
+  @Test
+  void aRunThatIsLeftOutCoversJustItsNewChunksOnANewDisk() {
+    Ledger first = new Ledger(new MemoryStorage(), 7, "fan-");
+    first.add(Chunks.of("fan-held", 0));
+    List<Entry> run =
+        List.of(Chunks.of("fan-held", 0), Chunks.of("ann", 0), Chunks.of("fan-last", 0));
+    first.leaveOutNext(run);
+    run.forEach(first::add);
+    first.add(Chunks.of("fan-next", 0));
+
+    copyStream(7, first, ledger);
+    assertThat(ledger.index().sample(new MapWindow(SHOW, 0), 48, 1 << 20))
+        .extracting(Entry::viewer)
+        .containsExactlyInAnyOrder("fan-held", "fan-next");
+  }
+
   private static void copyStream(long stream, Ledger from, Ledger to) {
     from.read(stream, 0, 10, 1 << 20)
         .forEach(entry -> to.copy(new Position(stream, to.head(stream) + 1), entry));

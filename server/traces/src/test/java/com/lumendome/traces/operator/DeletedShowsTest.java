@@ -41,7 +41,7 @@ class DeletedShowsTest {
   void anIntentThatARestoreBroughtBackDoesNotHideTheStoresOwn() {
     Deletes stores = new Deletes();
     List.of(DELETE.tombstone(), LATER, EARLIER).forEach(stores::learn);
-    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(EARLIER.viewer()), null, null);
+    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(EARLIER.viewer()), null, null, null);
     assertThat(new DeletedShows(backup, Set.of(DELETE.record()), Stream.of()).judge(stores))
         .containsEntry(SHOW, AFTER_THE_BACKUP);
   }
@@ -50,7 +50,7 @@ class DeletedShowsTest {
   void anIntentThatARestoreBroughtBackCastsNoDoubtOnABackupThatHasItsDelete() {
     Deletes stores = new Deletes();
     List.of(DELETE.record(), EARLIER).forEach(stores::learn);
-    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(), null, null);
+    var backup = new Backup.Summary(1, BEGAN, 1, 1, 1, List.of(), null, null, null);
     var shows = new DeletedShows(backup, Set.of(DELETE.record()), stores.all().stream());
     assertThat(shows.judge(stores)).isEmpty();
 
@@ -78,7 +78,7 @@ class DeletedShowsTest {
 
   private static DeletedShows.Verdict verdict(Set<Entry> backedUp, Tombstone... held) {
     Backup.Summary backup =
-        new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of(), null, null);
+        new Backup.Summary(1, BEGAN, 1, backedUp.size(), 1, List.of(), null, null, null);
     return new DeletedShows(backup, backedUp, DeletedViewers.of(List.of(held)).ofShows().stream())
         .judge(new Deletes())
         .get(SHOW);

@@ -65,6 +65,7 @@ class RandomRestoresTest {
             .map(Entry::viewer)
             .toList();
     Set<Entry> deletes = DeleteLog.portable(stores);
-    return new Made(new Backup.Summary(1, now, 1, deletes.size(), 1, intents, null, null), deletes);
+    return new Made(
+        new Backup.Summary(1, now, 1, deletes.size(), 1, intents, null, null, null), deletes);
   }
 }

@@ -12,9 +12,11 @@ import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -206,6 +208,31 @@ class RebuiltClusterTest {
         .singleElement()
         .asString()
         .contains("the disks of a,b,c and of d,e,f");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aGroupFromBeforeBringsNoShowBackThatBothHaveDeletedOnce(boolean groupsMeet) {
+    ShowDelete first = new ShowDelete(Chunks.SHOW, 1);
+    save("a", new DeleteIntent(first, Instant.ofEpochSecond(1)).tombstone());
+    deleteShow();
+    save("d", BOB.inGeneration(1));
+    DEF.forEach(group::crash);
+    rebuild(Group.ONE, Group.ONE);
+    save("a", new DeleteIntent(first, Instant.ofEpochSecond(2)).tombstone());
+    deleteShow();
+
+    if (!groupsMeet) {
+      DEF.forEach(from -> ABC.forEach(to -> group.cut.add(from + ">" + to)));
+    }
+    group.regroup(Group.TWO);
+    group.run(10);
+    assertThat(group.export(Group.TWO, new HashSet<>())).as("its complaints").isNotEmpty();
+    assertThat(group.await(group.saveAt("d", ANN.inGeneration(1)))).isEqualTo(RETRY);
+
+    group.cut.clear();
+    rebuild(List.of(DEF), Group.TWO);
+    assertThat(exported(Group.TWO)).isEmpty();
   }
 
   @Test
