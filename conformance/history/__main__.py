@@ -14,6 +14,7 @@ from conformance.machines import isolation
 
 LUMEN = Path(__file__).parents[2] / "lumen"
 UPGRADES = ["upgrade-folder", "upgrade-bucket"]
+LOG_STOPS = ("two-down", "lost-disks", "lost-rack", "restores")
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -26,7 +27,7 @@ def _parser() -> argparse.ArgumentParser:
     parser.add_argument("--seed", type=int, default=1, help="picks the faults and the clocks")
     parser.add_argument("--jobs", type=int, default=1, help="stories at once; each takes 3 cores")
     parser.add_argument("--lumen", type=Path, default=LUMEN, help="the product's launcher")
-    parser.add_argument("--former", type=Path, help="the launcher of 0.5.0, for the upgrades")
+    parser.add_argument("--former", type=Path, help="the launcher of the last release")
     return parser
 
 
@@ -35,7 +36,7 @@ def _judge(story: str, folder: Path) -> bool:
     judges = [linear.revocations, linear.catalogue, service.steps]
     judges += [linear.schedule, maps.maps] * story.endswith("-plans")
     judges += [service.one_down] * (story == "one-down")
-    judges += [service.two_down] * story.startswith(("two-down", "lost-"))
+    judges += [service.two_down] * story.startswith(LOG_STOPS)
     verdicts = {judge.__name__: judge(history) for judge in judges}
     if verdicts["steps"].held and (folder / "record").exists():
         seen = case.read(folder / "cluster.yaml", folder / "record", folder / "judged")

@@ -18,6 +18,7 @@ from conformance.history.workload import BUYER, PASSING
 from conformance.record import SECOND, Recorder
 
 LOSSES = ["wipe", "roll back"]
+RESTORES = ["roll back", "image"]
 STOPS = ["kill", "pause", "cut", "unplug"]
 ONE_WAY = ["mute", "deafen", "mute dials", "deafen dials"]
 SHOW_S = 240
@@ -149,6 +150,50 @@ def lost_rack(trial: Trial) -> None:
         trial.recover()
 
 
+def restores(trial: Trial) -> None:
+    """All nodes but one site go back to a backup. After one of files, that site starts last."""
+    with _under_load(trial, watched=False):
+        for how in trial.random.sample(RESTORES * 2, 4):
+            keeper = trial.random.choice(SITES)
+            restored = [node for node in NODES if node != keeper]
+            time.sleep(6)
+            trial.workload.stop()
+            trial.operate(0, "revoke", "--viewer", "nobody")  # so the keeper has all before it
+            trial.harm(how, *restored)
+            if how == "roll back":
+                trial.harm("kill", keeper)
+            trial.bed.start(*restored)
+            with trial.outage(f"{how} all but {keeper}", 2, *FOLLOWERS):
+                time.sleep(20)
+                trial.clients.revoke("nobody")
+                trial.workload.show_telling_tickets()
+            _rebuild(trial, silent=[])
+            trial.recover()
+            trial.workload.start_customers()
+            trial.workload.start_operators()
+
+
+def lost_sales(trial: Trial) -> None:
+    """Every disk goes back, twice to each kind of backup, and so loses the record of a sale."""
+    trial.skew_clocks()
+    trial.found(NODES, 1)
+    for node in NODES:
+        trial.bed.back_up(node)
+    clients = trial.clients
+    for turn, how in enumerate(trial.random.sample(RESTORES * 2, 4)):
+        for number in range(40):
+            clients.propose(REGISTRARS[0], f"other{number}")
+        sale = clients.sell(trial.random.choice(ORIGINS), f"viewer{turn}", LASTING[0])
+        trial.harm(how, *NODES)
+        trial.skew_clocks()
+        trial.recover()
+        trial.await_verdicts(sale)
+        clients.revoke(sale.viewer)
+        trial.await_verdicts(sale)
+        trial.await_verdicts(clients.sell(sale.origin, sale.viewer, LASTING[0]))
+    trial.settle()
+
+
 def _rebuild(trial: Trial, silent: list[str]) -> None:
     trial.revive()
     trial.wait_for("status asks for a rebuild", lambda: "rebuild" in trial.status())
@@ -258,6 +303,6 @@ STORIES = {
     story.__name__.replace("_", "-"): story
     for story in (
         one_down, two_down, chaos, chaos_bucket, chaos_plans, lost_disks, lost_disks_plans,
-        lost_rack, foreign, waits, amnesia,
+        lost_rack, restores, lost_sales, foreign, waits, amnesia,
     )
 }

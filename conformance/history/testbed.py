@@ -22,6 +22,7 @@ FOLLOWERS = ORIGINS + SITES
 NODES = REGISTRARS + FOLLOWERS
 OPERATOR = "operator"
 GROUPS = {name: 5000 + place for place, name in enumerate([OPERATOR, *NODES, *STORES])}
+LOG = "control/log"
 LINK_MBPS = 500  # a site of this size does not rehearse, which would take a core for 17 s
 BYTE_SCALE = 0.01
 SMALL_JVM = "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC -XX:-UsePerfData"
@@ -106,6 +107,10 @@ class Testbed:
         os.waitpid(self.running[node].pid, os.WUNTRACED)
         shutil.rmtree(self.folder / "backups" / node, ignore_errors=True)
         shutil.copytree(self.data(node), self.folder / "backups" / node)
+        kept = self.folder / "backups" / f"{node}.log"
+        kept.unlink(missing_ok=True)
+        with suppress(FileNotFoundError):
+            kept.hardlink_to(self.data(node) / LOG)
         self.signal(signal.SIGCONT, node)
 
     def wipe(self, node: str) -> None:
@@ -114,6 +119,13 @@ class Testbed:
     def roll_back(self, node: str) -> None:
         self.wipe(node)
         shutil.copytree(self.folder / "backups" / node, self.data(node))
+
+    def restore_image(self, node: str) -> None:
+        """The log goes back in the very file that it was, and the node is as after a reboot."""
+        log, kept = self.data(node) / LOG, self.folder / "backups" / f"{node}.log"
+        kept.write_bytes((self.folder / "backups" / node / LOG).read_bytes())
+        log.unlink()  # a change to the folder ends the era of its seal, as a reboot does
+        log.hardlink_to(kept)
 
     def set_aside(self, node: str) -> None:
         """The stopped node goes on with a copy of its folder. The very files can be put back."""

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from conformance.cluster import ORIGINS, REGISTRARS
 from conformance.history.clients import Clients, printed_id
-from conformance.history.events import NO_VERDICT, History, Outage, Step
+from conformance.history.events import NO_VERDICT, History, Outage, Sale, Step
 from conformance.history.linear import LASTING
 from conformance.history.testbed import FOLLOWERS, NODES, OPERATOR, SITES, Testbed
 from conformance.history.workload import BUYER, PASSING, SEEDS, Workload
@@ -84,7 +84,8 @@ class Trial:
         near, far = list(nodes), [node for node in NODES if node not in nodes]
         losses: dict[str, Callable[[str], None]] = {
             "wipe": self.bed.wipe, "roll back": self.bed.roll_back, "put back": self.bed.put_back,
-            "set aside": self.bed.set_aside, "kill": lambda _: None,
+            "set aside": self.bed.set_aside, "image": self.bed.restore_image,
+            "kill": lambda _: None,
         }
         if how == "pause":
             self.bed.signal(signal.SIGSTOP, *nodes)
@@ -111,6 +112,11 @@ class Trial:
         self.wait_for("all are ready", lambda: all(map(self.bed.is_ready, self.bed.running)))
         self.wait_for("every origin sells", lambda: all(
             self.clients.sell(origin, BUYER, LASTING[0]).status == 200 for origin in ORIGINS
+        ))
+
+    def await_verdicts(self, sale: Sale) -> None:
+        self.wait_for("every site judges the ticket", lambda: all(
+            self.clients.show(site, sale).verdict != NO_VERDICT for site in SITES
         ))
 
     @contextmanager

@@ -4,10 +4,19 @@
 
 **How it showed.** Amid a rolling upgrade, one origin ran this release for a few seconds, and then 0.6.0 again. It was ready, and sold. An upgraded site answered its ticket for a new showing with "the showing has been cancelled", and one that was sold after a revocation with "the ticket has been revoked". Both play if that origin was never upgraded.
 
-**Cause.** `SaleEpochs.precedingSerial` counts every ticket without epochs as sold before the note `epochs-named-by-ORIGIN`, which is made once and never ends. Nothing was restored.
+**Cause.** Every ticket without epochs counted as [sold before its origin's upgrade](revoke-misses-lost-old-ticket.md). That note was made once, and never ended.
 
-**Fix.** The note counts only once the log has had a start from disks that may be images.
+**Failed fix.** At first the note was made to count only after a start from disks that may be images. That was wrong both ways. A reboot of all first registrars is such a start, so the tickets died again. Registrars of 0.6.0 note no start, so after a restore under them `revoke` missed a lost ticket, and its test had to be weakened. The question had been whether there was a restore, which nobody can tell.
 
-**Limit.** After such a start, which a reboot of all first registrars is too, an origin must not go back. Its tickets cannot be told from lost ones. A restore under registrars of 0.6.0 is not noted, and needs `control rebuild --from`.
+**Fix.** That rule is gone. The log now notes at which indexes the origin ran 0.6.0, which can be told, and a ticket without epochs is believed only at those. Every origin and site asks each origin for its time every 2 s, and 0.6.0's answer lacks a field. If the whole cluster went back, nobody hears that, so the origin also tells at its next upgrade that 0.6.0 wrote its copy of the log: one record is a byte shorter.
 
-**Test.** `LostTicketStoriesTest.withNoRestoreAnOriginMayGoBackToTheLastRelease`.
+**Rejected.**
+- A jump of the index at each upgrade and unsure start would need no notes. But a jump is a rebuild, which halts the log and waits for every site, and every cluster would pay that.
+- A decoy `access.json`, which 0.6.0 would commit before its first sale. It fails if the origin goes back on an empty or older folder.
+- To drop the note at a return. A lost ticket that was revoked would work again at once.
+
+**Cost.** One field in an answer and one byte in a file, both of which 0.6.0 skips.
+
+**Limits.** The note of a return follows the origin's start by up to 3 s, and until then such a ticket is refused. If no upgraded origin or site runs meanwhile and the origin's folder is then dropped, no note is made. A lost ticket whose index the log passes during a return is believed, as in 0.6.0: it has the same claims as one that is sold then.
+
+**Tests.** `LostTicketStoriesTest.anOriginMayGoBackToTheLastReleaseAgainAndAgain` and `aRevokedOneStaysEndedWhileItsOriginIsBack`, and `OriginReleasesTest`. One run on real processes took a cluster of 0.6.0 through a restore, an upgrade, a reboot, one origin's return on an empty folder and a return of all nodes. Each stage gave wrong answers before the fix, and none after it.

@@ -8,6 +8,6 @@
 
 **Rejected.** One note for the whole cluster: in a rolling upgrade the other origins still sell such tickets, which would be dead from the start. A new note at each start, to allow a return to 0.6.0: it would bring revoked tickets back.
 
-**Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. The note first [ended the tickets of an origin that went back to 0.6.0](old-origin-sells-dead-tickets.md).
+**Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. The note first [ended the tickets of an origin that went back to 0.6.0](old-origin-sells-dead-tickets.md), and the first fix for that brought this bug back for restores under registrars of 0.6.0.
 
 **Test.** `LostTicketStoriesTest.oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade`.

@@ -38,7 +38,25 @@ class LogRestoreFaultsTest {
   @Test
   void nothingConfirmedIsDroppedUnaskedAndEveryRevocationActs() throws IOException {
     Keys keys = SimulatedTickets.keysIn(folder);
-    LogWorld.playSeeds(25, seed -> new Story(seed, keys).play());
+    LogWorld.playSeeds(25, seed -> new Story(seed, keys).play(() -> {}));
+  }
+
+  @Test
+  void noKeyOfAnUnexpiredTicketCanBeRetired() throws IOException {
+    Keys folderOfKeys = SimulatedTickets.keysIn(folder);
+    LogWorld.playSeeds(
+        12,
+        seed -> {
+          Story story = new Story(seed, folderOfKeys);
+          // Nothing can notice a restore of running machines, with their memory.
+          story.restoresSeenAs = List.of(DiskTrust.UNSURE, DiskTrust.LOST);
+          SimulatedKeys keys = new SimulatedKeys(story.world);
+          story.play(
+              () -> {
+                keys.checkNoneCanBeRetired();
+                keys.sellAndRotate();
+              });
+        });
   }
 
   @Test
@@ -70,6 +88,7 @@ class LogRestoreFaultsTest {
     private final RestoreHistory history = new RestoreHistory();
     private final List<Map<String, SimulatedDisk>> backups = new ArrayList<>();
     private final List<Runnable> lateTries = new ArrayList<>();
+    private List<DiskTrust> restoresSeenAs = List.of(DiskTrust.values());
     private long lastNumber;
     private int groups;
 
@@ -83,12 +102,13 @@ class LogRestoreFaultsTest {
       }
     }
 
-    void play() {
+    void play(Runnable atOriginAfterEachStep) {
       world.mostDelayMs = 1 + random.nextInt(20);
       for (int step = 0; step < 100; step++) {
         act();
         world.run(random.nextInt(1_500));
         check();
+        ifUp("o1", atOriginAfterEachStep);
       }
       mend();
       rebuild(new LogCall.Rebuild(null, false));
@@ -190,7 +210,7 @@ class LogRestoreFaultsTest {
       if (backups.isEmpty()) {
         return;
       }
-      DiskTrust seenAs = any(List.of(DiskTrust.values()));
+      DiskTrust seenAs = any(restoresSeenAs);
       Map<String, SimulatedDisk> some = new TreeMap<>(any(backups));
       if (seenAs != DiskTrust.OWN && random.nextInt(3) > 0) {
         some.keySet().removeIf(id -> random.nextInt(10) < (world.members.contains(id) ? 1 : 7));

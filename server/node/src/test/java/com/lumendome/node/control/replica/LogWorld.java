@@ -28,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
@@ -58,6 +59,7 @@ final class LogWorld {
    */
   boolean filesLackSites;
 
+  Consumer<String> onStart = _ -> {};
   double lossShare;
   int mostDelayMs = 3;
   long nowMs = 1_000_000;
@@ -125,6 +127,7 @@ final class LogWorld {
             : new LogMember(id, run, disk, disk.load(), KINDS);
     running.put(id, run);
     run.after(0, run.log::start);
+    onStart.accept(id);
   }
 
   void kill(String id) {

@@ -1,0 +1,81 @@
+package com.lumendome.node.control.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.KeyUse;
+import com.lumendome.node.tickets.LostSalesDoor;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The ticket keys of a {@link LogWorld}. Each signs one advance ticket and is then replaced, so
+ * none but the last may ever be retired.
+ */
+final class SimulatedKeys {
+  private static final Duration ADVANCE = Duration.ofDays(300);
+
+  private final LogWorld world;
+  private final List<String> ids = new ArrayList<>(List.of(idOf(1)));
+
+  /** From now on, nodes that start do their duties at the pace of the real upkeep. */
+  SimulatedKeys(LogWorld world) {
+    this.world = world;
+    world.onStart = this::startUpkeep;
+    LogWorld.ALL.forEach(this::startUpkeep);
+  }
+
+  void sellAndRotate() {
+    AccessChange sale =
+        new AccessChange.Sales(Map.of(ids.getLast(), new KeyUse("", ADVANCE.toSeconds())), 0);
+    if (world.finish(sale.proposeTo(world.log("o1"))) instanceof Outcome.Committed) {
+      ids.add(idOf(ids.size() + 1));
+    }
+  }
+
+  /** Asks as {@code keys retire-tickets} does, which needs the log and an informed origin. */
+  void checkNoneCanBeRetired() {
+    LogReplica origin = world.log("o1");
+    if (world.finish(origin.read().handle((_, failure) -> failure == null))
+        && LostSalesDoor.keysAreKept(origin, "o1")) {
+      AccessClient.Survey survey =
+          new AccessClient.Survey(
+              origin.part(AccessState.KIND).lastExpiriesS(),
+              Optional.of(Instant.EPOCH),
+              Map.of("o1", ids.getLast()));
+      assertThat(ids)
+          .as("no key of an unexpired ticket is retired")
+          .allMatch(survey::mayHaveTickets);
+    }
+  }
+
+  private void startUpkeep(String node) {
+    LogReplica log = world.log(node);
+    if (node.equals("o1")) {
+      keepUp(node, log, LostSalesDoor.ofOrigin(log, node, ids));
+    } else if (log instanceof LogMember) {
+      keepUp(node, log, LostSalesDoor.ofMember(log));
+    }
+  }
+
+  private void keepUp(String node, LogReplica log, Function<AccessState, List<AccessChange>> duty) {
+    if (world.isUp(node) && world.log(node).equals(log)) {
+      if (log.caughtUp()) {
+        duty.apply(log.part(AccessState.KIND)).forEach(change -> change.proposeTo(log));
+      }
+      world.later(log.caughtUp() ? 1_000 : 50, () -> keepUp(node, log, duty));
+    }
+  }
+
+  private static String idOf(int number) {
+    return number + "-0000000a";
+  }
+}
