@@ -125,7 +125,7 @@ public final class KeysCommand {
     map.orRefuse("nothing was retired");
     AccessClient.Survey survey;
     try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-      survey = new AccessClient(cluster, client).survey();
+      survey = new AccessClient(cluster, client).survey().forKeys(ticketKeys(cluster).madeAt());
     }
     TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
     out.println("Retired ticket keys: " + list(done.retired()));

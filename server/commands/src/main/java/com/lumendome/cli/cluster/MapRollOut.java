@@ -9,6 +9,7 @@ import com.lumendome.node.config.MapChanges;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.http.ClosedPorts;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.map.MapClient;
@@ -107,7 +108,7 @@ final class MapRollOut implements AutoCloseable {
         "the map would remove nodes that are running; drain and stop them first");
     refuseIfAny(
         among(mayRun, MapChanges::removed).stream()
-            .filter(id -> !survey.gone().contains(id))
+            .filter(id -> !ClosedPorts.ofNode(running(), id, _ -> true))
             .toList(),
         "the map would remove nodes that do not answer, and that would serve on unchecked if they still ran; name them with --stopped if they are not running");
     refuseIfAny(

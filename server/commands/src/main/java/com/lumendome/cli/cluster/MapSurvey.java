@@ -5,43 +5,24 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
-import java.io.IOException;
-import java.net.ConnectException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Which map each node says that it runs on.
- *
- * @param gone the silent nodes whose machines say that nothing listens there
- */
-record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers, Set<String> gone) {
+/** Which map each node says that it runs on. */
+record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
   private static final int MOST_NAMED = 12;
 
   static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
     List<Member> nodes = cluster.members().stream().filter(it -> asked.test(it.id())).toList();
-    Set<String> gone = ConcurrentHashMap.newKeySet();
     try (OperatorClient client = new OperatorClient(cluster, MapRollOut.SILENCE)) {
-      NodePoll.Question<NodeStatus> question =
-          id -> {
-            try {
-              return client.get(id, NodeStatus.PATH, NodeStatus.class);
-            } catch (IOException e) {
-              if (e.getCause() instanceof ConnectException) {
-                gone.add(id);
-              }
-              throw e;
-            }
-          };
-      return new MapSurvey(NodePoll.ask(nodes, question), gone);
+      return new MapSurvey(
+          NodePoll.ask(nodes, id -> client.get(id, NodeStatus.PATH, NodeStatus.class)));
     }
   }
 

@@ -22,7 +22,6 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -104,9 +103,7 @@ public final class RestartCommand implements Callable<Integer> {
             : only.stream().flatMap(id -> cluster.membersCalled(id).stream()).distinct().toList();
     if (only.isEmpty()) {
       List<NodePoll.Answer<NodeStatus>> answers = StatusCommand.ask(cluster);
-      if (!new MapSurvey(answers, Set.of())
-          .idsWhere(map -> map.version() > cluster.mapVersion())
-          .isEmpty()) {
+      if (!new MapSurvey(answers).idsWhere(map -> map.version() > cluster.mapVersion()).isEmpty()) {
         throw new IOException(
             "nothing was restarted, since the cluster has a later map than it gave just now. Repeat this");
       }

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -124,7 +123,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   /** Empty until the cluster has a map. */
   private static Optional<String> describeMaps(List<NodePoll.Answer<NodeStatus>> answers) {
-    MapSurvey survey = new MapSurvey(answers, Set.of());
+    MapSurvey survey = new MapSurvey(answers);
     return survey.idsWhere(map -> map.version() > 0).isEmpty()
         ? Optional.empty()
         : Optional.of(survey.describe());
@@ -142,7 +141,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static Optional<String> otherRanges(
       ClusterFile cluster, List<NodePoll.Answer<NodeStatus>> answers) {
-    return RangesSurvey.mismatch(cluster, new MapSurvey(answers, Set.of()));
+    return RangesSurvey.mismatch(cluster, new MapSurvey(answers));
   }
 
   private static List<String> ignoringAnEdit(List<NodePoll.Answer<NodeStatus>> answers) {

@@ -18,9 +18,11 @@ import java.util.ArrayList;
 import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -114,6 +116,13 @@ public record TicketKeys(Keys keys, InstantSource clock) {
       write(passesOnly, signing);
     }
     return new Retirement(retired, kept);
+  }
+
+  /** When each key that is not retired was made, by id. One of version 0.2 does not say. */
+  public Map<String, Instant> madeAt() {
+    return keys.ticketSigningKeys().getKeys().stream()
+        .filter(key -> key.getIssueTime() != null)
+        .collect(Collectors.toMap(JWK::getKeyID, key -> key.getIssueTime().toInstant()));
   }
 
   /** Drops every key that no longer signs, which ends its tickets and viewings. Returns the ids. */

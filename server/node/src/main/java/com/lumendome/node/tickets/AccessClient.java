@@ -1,10 +1,9 @@
 package com.lumendome.node.tickets;
 
-import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.http.ClosedPorts;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketKeys;
@@ -14,12 +13,7 @@ import com.lumendome.node.tickets.AccessRoutes.Commit;
 import com.lumendome.node.tickets.AccessRoutes.Confirmation;
 import com.lumendome.node.tickets.AccessRoutes.Summary;
 import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,7 +28,6 @@ import java.util.stream.Stream;
 
 /** Asks the origins and sites, for the operator, what they have from the control log. */
 public record AccessClient(ClusterFile cluster, OperatorClient client) {
-  private static final int PROBE_MS = 1_000;
   private static final Duration OLD_ORIGIN_WAIT = Duration.ofSeconds(2);
 
   /**
@@ -55,6 +48,11 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    */
   public record Survey(
       Map<String, Long> lastExpiriesS, Optional<Instant> originTime, Map<String, String> signing) {
+    /** As it holds for the ticket keys that were made at these times, by id. */
+    public Survey forKeys(Map<String, Instant> madeAt) {
+      return new Survey(LostSales.withLateKeys(lastExpiriesS, madeAt), originTime, signing);
+    }
+
     /** No ticket of this key, or of this show, expires later. */
     public long lastExpiryS(String keyOrShow) {
       return Math.max(
@@ -225,31 +223,9 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
 
   /**
    * A firewall or a stopped tunnel refuses connections as a stopped node does. So a refusal counts
-   * only on this machine, and for a site only if its viewers are refused too.
+   * only on this machine.
    */
   private boolean isDown(String node) {
-    Member member = cluster.member(node);
-    return isUnused(member.address())
-        && (member.role() != Role.EDGE || isUnused(cluster.site(node).viewerAddress()));
-  }
-
-  private static boolean isUnused(Address address) {
-    try {
-      return Stream.of(InetAddress.getAllByName(address.host()))
-          .allMatch(
-              host ->
-                  host.isLoopbackAddress() && refuses(new InetSocketAddress(host, address.port())));
-    } catch (UnknownHostException e) {
-      return false;
-    }
-  }
-
-  private static boolean refuses(InetSocketAddress address) {
-    try (Socket probe = new Socket(Proxy.NO_PROXY)) {
-      probe.connect(address, PROBE_MS);
-      return false;
-    } catch (IOException e) {
-      return e instanceof ConnectException;
-    }
+    return ClosedPorts.ofNode(cluster, node, InetAddress::isLoopbackAddress);
   }
 }

@@ -88,6 +88,28 @@ final class LostSales {
     return ANY_KEY + "-of-" + keyId;
   }
 
+  /**
+   * Adds to the record of expiries the keys that were made before the last restore, and that no
+   * origin held at its start. An image of a whole disk puts an origin's keys back too.
+   */
+  static Map<String, Long> withLateKeys(Map<String, Long> expiriesS, Map<String, Instant> madeAt) {
+    long keptUntilS =
+        expiriesS.entrySet().stream()
+            .filter(use -> use.getKey().startsWith(idFor("")))
+            .mapToLong(Map.Entry::getValue)
+            .max()
+            .orElse(0);
+    Instant restored = Instant.ofEpochSecond(keptUntilS).minus(TicketHorizon.LONGEST_TO_EXPIRY);
+    Map<String, Long> all = new HashMap<>(expiriesS);
+    madeAt.forEach(
+        (id, made) -> {
+          if (!made.isAfter(restored)) {
+            all.putIfAbsent(idFor(id), keptUntilS);
+          }
+        });
+    return all;
+  }
+
   /** Until then the record does not tell how long the tickets of this origin's keys last. */
   static boolean keysAreKept(ControlLog log, String origin) {
     return log.part(AccessState.KIND).noted(KEPT_BY + origin) >= lastLossIndex(log);
