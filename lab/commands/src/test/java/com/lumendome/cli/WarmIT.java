@@ -12,12 +12,16 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.edge.server.feeding.FeedingWire;
+import com.lumendome.edge.server.shows.Warmer.Progress;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.WarmOrder;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -212,6 +216,27 @@ class WarmIT {
 
     lumen(0, "warm", "encore", "--no-wait");
     await().atMost(WAIT).until(() -> segments(show) == 10);
+  }
+
+  /** The second order is put to the site as a command that waits puts it, again and again. */
+  @Test
+  void aTimedOrderSetsItsRateThoughAnotherWasGivenAfterIt() throws IOException {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    long nowMs = System.currentTimeMillis();
+    String slowly =
+        "/v1/warm/%s?spare_recent=1&mbps=0.001&given_ms=%d".formatted(show, nowMs - 60_000);
+    WarmOrder timed = new WarmOrder(show, List.of(), nowMs - 120_000, nowMs, nowMs, 400, false);
+    try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT);
+        ControlClient log = new ControlClient(ClusterFile.read(file()))) {
+      operator.post("s1", slowly, Map.of(), Progress.class);
+
+      PlacementState.order(log, timed).join().orThrow();
+
+      await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
+      assertThat(operator.post("s1", slowly, Map.of(), Progress.class))
+          .isEqualTo(new Progress(10, 10));
+    }
   }
 
   @Test

@@ -58,6 +58,10 @@ public record WarmOrder(
     return Math.max(givenMs, fromMs - HEAD_START.toMillis());
   }
 
+  public boolean isLaterThan(WarmOrder other) {
+    return OLDEST_FIRST.compare(this, other) > 0;
+  }
+
   public boolean servesShowing() {
     return edges.equals(OrderLabels.OF_SHOWING);
   }

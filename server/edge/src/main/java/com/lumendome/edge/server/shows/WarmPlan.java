@@ -156,6 +156,10 @@ final class WarmPlan {
     return kept;
   }
 
+  Optional<Claim> kept(String show) {
+    return kept.stream().filter(it -> it.show.equals(show)).findFirst();
+  }
+
   List<Pin> pins() {
     return kept.stream().map(it -> new Pin(Digest.parse(it.show), displaces(it))).toList();
   }
@@ -171,10 +175,7 @@ final class WarmPlan {
   /** Whether a later order was allowed to take its room. A showing needs its show all the same. */
   boolean isReplaced(Claim claim) {
     Predicate<WarmOrder> overrules =
-        later ->
-            claim.orders.stream()
-                .allMatch(
-                    it -> !it.servesShowing() && WarmOrder.OLDEST_FIRST.compare(it, later) < 0);
+        later -> claim.orders.stream().allMatch(it -> !it.servesShowing() && later.isLaterThan(it));
     return claim.bytes <= roomBytes()
         && kept.stream().flatMap(it -> it.replacement().stream()).anyMatch(overrules);
   }

@@ -52,6 +52,7 @@ public final class Warmer {
   private record Job(
       WarmOrder order,
       boolean isNamed,
+      double mbps,
       int segments,
       PlacementJob work,
       CompletableFuture<Optional<Answer.Failed>> noted) {
@@ -63,9 +64,13 @@ public final class Warmer {
       return new Progress(Math.min(work.done(), segments - 1), segments);
     }
 
+    boolean carriesOut(Claim claim) {
+      return runs() && !claim.latest().orElseThrow().isLaterThan(order) && mbps == claim.mbps();
+    }
+
     /** A caller that names no order must not be told the end of somebody else's. */
     boolean standsFor(WarmOrder other, boolean otherIsNamed) {
-      return otherIsNamed ? isNamed && order.givenMs() >= other.givenMs() : runs() || !isNamed;
+      return otherIsNamed ? isNamed && !other.isLaterThan(order) : runs() || !isNamed;
     }
   }
 
@@ -270,14 +275,10 @@ public final class Warmer {
     for (Claim claim : due.subList(0, Math.min(due.size(), MAX_JOBS))) {
       WarmOrder order = claim.latest().orElseThrow();
       Job earlier = jobs.get(claim.show());
-      if (earlier == null || !earlier.runs() || earlier.order.givenMs() < order.givenMs()) {
+      if (earlier == null || !earlier.carriesOut(claim)) {
         cancel(claim.show());
         boolean again = claim.wasFulfilled() || (earlier != null && earlier.standsFor(order, true));
-        start(
-            order,
-            claim.mbps(),
-            true,
-            again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
+        start(claim, order, true, again ? PlacementJob.Kind.REFILL : PlacementJob.Kind.ORDERED);
       }
     }
   }
@@ -292,9 +293,10 @@ public final class Warmer {
       throw new HttpError(429, "a site warms at most " + MAX_JOBS + " shows at once");
     }
     setbacks.forget(order.show());
-    enforce(planWith(order, standing(followed), System.currentTimeMillis()));
+    WarmPlan plan = planWith(order, standing(followed), System.currentTimeMillis());
+    enforce(plan);
     cancel(order.show());
-    return start(order, order.mbps(), isNamed, PlacementJob.Kind.ORDERED);
+    return start(plan.kept(order.show()).orElseThrow(), order, isNamed, PlacementJob.Kind.ORDERED);
   }
 
   /** Returns whether it was under way. */
@@ -304,8 +306,9 @@ public final class Warmer {
     return underWay;
   }
 
-  private Job start(WarmOrder order, double mbps, boolean isNamed, PlacementJob.Kind kind) {
+  private Job start(Claim claim, WarmOrder order, boolean isNamed, PlacementJob.Kind kind) {
     Manifest manifest = claims.manifest(order.show());
+    double mbps = claim.mbps();
     // A site's machines share the rate as they share the show.
     double share =
         Math.max(1.0, Answers.await(cache.ownPart(manifest)).segments()) / manifest.segments();
@@ -314,10 +317,10 @@ public final class Warmer {
         new PlacementJob(
             manifest.id(),
             kind,
-            order.byMs(),
+            claim.byMs(),
             mbps > 0 ? mbps * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
-    Job job = new Job(order, isNamed, manifest.segments(), work, new CompletableFuture<>());
+    Job job = new Job(order, isNamed, mbps, manifest.segments(), work, new CompletableFuture<>());
     ended.thenAcceptAsync(failure -> finish(job, manifest, failure), Thread::startVirtualThread);
     jobs.put(order.show(), job);
     cache.place(work);
