@@ -6,6 +6,6 @@
 
 **Cause.** The command printed what origins had left to do, and judged only whether they had answered.
 
-**Fix.** That answer makes the status 3. Origins of 0.6.0 use the same words.
+**Fix.** If a node has anything left, the command asks the catalogue whether the show now has a copy in doubt, which makes the status 3. The first fix matched the words of the origin's answer, so a change of wording would have undone it. A new field would not have covered origins of 0.6.0.
 
 **Test.** `ServedCopyTest.anUnpublishingThatLeavesACopyInDoubtFails`.

@@ -98,6 +98,15 @@ class WholeFilmTest {
   }
 
   @Test
+  void andWhileEveryOriginIsDown() {
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    club.lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=500");
+    club.stop("origin1");
+
+    assertThat(club.lumen(2, "unpublish", h264)).contains("gala");
+  }
+
+  @Test
   void aSaleByAnH264IdIsNotForAnotherEncodingOfItsFilm() throws IOException {
     store(3, VideoCodec.H264);
     soon(() -> club.lumen(0, "ticket", "encore", "ann"));

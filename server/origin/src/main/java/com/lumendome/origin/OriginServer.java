@@ -41,9 +41,6 @@ import java.util.function.Supplier;
 public final class OriginServer {
   public static final String SHOWS_PATH = "/v1/shows";
 
-  /** How an origin's word on an unpublishing begins if it has left a copy in doubt. */
-  public static final String KEEPS_A_COPY = "keeps a copy of ";
-
   static final String UNFINISHED_PATH = "/v1/unfinished-shows";
 
   static final String LOOK_PATH = "/v1/look";

@@ -12,6 +12,7 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
+import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules and cancels showings. The storefront may schedule private ones, for its customers. */
 public final class ShowingOffice {
-  public static final String PATH = "/v1/showings";
+  public static final String PATH = PublicShowings.PATH;
   public static final String PRIVATE_PATH = "/v1/private-showings";
 
   /** Waiting players spread their dials over 2 s, and then fill their buffers. */

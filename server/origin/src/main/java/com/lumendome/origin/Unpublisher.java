@@ -107,7 +107,7 @@ final class Unpublisher implements AutoCloseable {
     for (Removal removal : all) {
       if (removal.heldBack) {
         return Optional.of(
-            OriginServer.KEEPS_A_COPY
+            "keeps a copy of "
                 + removal.id
                 + " off sale, which may be newer than this command; repeat it to delete that");
       }

@@ -4,6 +4,7 @@ import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.map.MapFeed;
+import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.seats.Registrar.Status;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -45,7 +46,11 @@ public final class RegistrarServer {
 
     ControlServer.holdIfInFirstGroup(node)
         .ifPresentOrElse(
-            log -> AccessUpkeep.installAtRegistrar(node, log), () -> MapFeed.followOthers(node));
+            log -> {
+              AccessUpkeep.installAtRegistrar(node, log);
+              PublicShowings.serveAtMember(node, log);
+            },
+            () -> MapFeed.followOthers(node));
 
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();

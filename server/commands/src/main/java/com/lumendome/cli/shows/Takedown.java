@@ -4,11 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Remnant;
 import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.showings.Showing;
-import com.lumendome.origin.ShowingOffice;
 import com.lumendome.origin.UnfinishedShow;
 import java.time.Instant;
 import java.util.List;
@@ -17,14 +13,6 @@ import java.util.stream.Stream;
 
 /** The versions that an unpublishing of an id or a title takes down. */
 record Takedown(String show, List<ShowEntry> versions) {
-  /** The public showings, or nothing if no origin says. One whose storage is down still does. */
-  static Optional<List<Showing>> showings(List<Member> origins, OperatorClient client) {
-    return NodePoll.ask(origins, id -> client.get(id, ShowingOffice.PATH, Showing[].class)).stream()
-        .flatMap(answer -> Stream.<Showing[]>ofNullable(answer.value()))
-        .findFirst()
-        .map(List::of);
-  }
-
   /** Throws if a showing of one is not over. */
   void checkShowings(List<Showing> showings) {
     List<String> names = showings.stream().filter(this::strands).map(Showing::name).toList();

@@ -7,12 +7,13 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.OriginServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,7 +61,7 @@ public final class UnpublishCommand implements Callable<Integer> {
         ControlClient log = new ControlClient(cluster)) {
       CompletableFuture<Optional<List<Showing>>> showings =
           CompletableFuture.supplyAsync(
-              () -> Takedown.showings(cluster.origins(), quick), Thread::startVirtualThread);
+              () -> PublicShowings.ask(cluster, quick), Thread::startVirtualThread);
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
       CatalogueClient catalogue = new CatalogueClient(log);
       Takedown takedown = new Takedown(show, catalogue.resolve(show).toUnpublish());
@@ -70,7 +71,7 @@ public final class UnpublishCommand implements Callable<Integer> {
         spec.commandLine()
             .getErr()
             .println(
-                "lumen: no origin says whether the show has showings; see 'lumen showing list' once one is back");
+                "lumen: no node says whether the show has showings; see 'lumen showing list' once an origin is back");
       }
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
@@ -85,7 +86,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       int status = ExitStatus.OK;
       try {
         if (!done.entries().isEmpty()) {
-          status = report(clusterFile.readCommitted(), done, look);
+          status = report(clusterFile.readCommitted(), catalogue, done, look);
         } else if (drafts.join().isEmpty()) {
           List<String> doubts = doubts(look, List.of());
           if (doubts.isEmpty()) {
@@ -100,7 +101,11 @@ public final class UnpublishCommand implements Callable<Integer> {
     }
   }
 
-  private int report(KnownMap map, CatalogueClient.Done done, OriginClient.Sightings look) {
+  private int report(
+      KnownMap map,
+      CatalogueClient catalogue,
+      CatalogueClient.Done done,
+      OriginClient.Sightings look) {
     List<String> ids = done.entries().stream().map(ShowEntry::id).toList();
     AccessClient.Delivery delivery =
         AccessClient.confirmEverywhere(map, REMOVAL_TIMEOUT, done.index(), ids);
@@ -122,9 +127,19 @@ public final class UnpublishCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
-    boolean copyLeft =
-        delivery.left().stream().anyMatch(work -> work.contains(OriginServer.KEEPS_A_COPY));
+    boolean copyLeft = !delivery.left().isEmpty() && mayHaveCopyInDoubt(catalogue, ids);
     return (doubts.isEmpty() && !copyLeft) ? status : ExitStatus.FAILED;
+  }
+
+  /** An origin tells the catalogue of a copy that it keeps, before it answers the command. */
+  private static boolean mayHaveCopyInDoubt(CatalogueClient catalogue, List<String> ids) {
+    try {
+      return ids.stream()
+          .flatMap(id -> catalogue.named(id).stream())
+          .anyMatch(it -> it.unpublished() && !it.copies().isEmpty());
+    } catch (LogUnavailableException unknown) {
+      return true;
+    }
   }
 
   /** Why a running origin may store a version that the catalogue has yet to hear of. */
