@@ -48,16 +48,32 @@ class EarlierEncodingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0/5.pack", "catalog"})
+  @ValueSource(strings = {"0/5.pack", "catalog", "manifest"})
   void publishingAgainMendsIt(String lost) throws Exception {
     Path file = folder.resolve("shows", id, lost);
     byte[] right = Files.readAllBytes(file);
     Files.delete(file);
 
-    String said = publishAgain();
+    String said = publishAgain(0);
 
     assertThat(file).hasBinaryContent(right);
     assertThat(said).contains("mended " + id).doesNotEndWith(id);
+  }
+
+  @Test
+  void aLostDateFailsTheRepairUntilTheCatalogueCanTellIt() throws Exception {
+    String[] nodes = {"registrar1", "registrar2", "registrar3", "origin1"};
+    club.start(nodes);
+    soon(() -> club.lumen(0, "ticket", id, "ann"));
+    club.stop(nodes);
+    Files.delete(folder.resolve("shows", id, "published"));
+
+    assertThat(publishAgain(3)).contains(id + " has lost its date");
+
+    club.start(nodes);
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    publishAgain(0);
+    soon(() -> club.lumen(0, "ticket", id, "ann"));
   }
 
   @Test
@@ -66,13 +82,13 @@ class EarlierEncodingTest {
     soon(() -> club.lumen(0, "ticket", id, "ann"));
     Folders.delete(folder.resolve("shows", id));
 
-    assertThat(publishAgain()).contains("mended " + id);
+    assertThat(publishAgain(0)).contains("mended " + id);
 
     soon(() -> club.lumen(0, "ticket", id, "ann"));
   }
 
-  private String publishAgain() {
+  private String publishAgain(int status) {
     return club.lumen(
-        0, "publish", "encore", "--video=" + folder.resolve("film.mov"), "--eyes=top-bottom");
+        status, "publish", "encore", "--video=" + folder.resolve("film.mov"), "--eyes=top-bottom");
   }
 }

@@ -28,6 +28,8 @@ import java.util.Base64;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A film in two codecs stays playable on every device. */
 class TwinsIT {
@@ -97,6 +99,59 @@ class TwinsIT {
           () ->
               assertThat(soldClaims())
                   .contains(plain.getFileName().toString(), twin.getFileName().toString()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soItDoesIfItsTitleIsNew(boolean wasPublishedFirst) throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      Path first = showFolder(publish(0, wasPublishedFirst ? "--codec=av1" : "--codec=h264"));
+      Path second = showFolder(publish(0, wasPublishedFirst ? "--codec=h264" : "--codec=av1"));
+      Path plain = wasPublishedFirst ? second : first;
+      Path aside = Files.move(plain, folder.resolve("aside"));
+
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+      Origins.awaitCatalogue(club.node("origin1"));
+
+      assertThat(club.lumen(0, "shows")).contains("waits for its twin");
+      club.lumen(2, "ticket", "encore", "ann");
+      Files.move(aside, plain);
+      soon(
+          () ->
+              assertThat(soldClaims())
+                  .contains(first.getFileName().toString(), second.getFileName().toString()));
+    }
+  }
+
+  @Test
+  void aHalfCopiedTwinLetsNoPublishTakeH264OffSale() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      Path old = showFolder(club.lumen(0, "publish", "encore", "--seconds=1"));
+      Path plain = showFolder(publish(0));
+      Path aside = Files.move(plain.resolve("0"), folder.resolve("aside"));
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+      soon(this::sell);
+
+      assertThat(publish(3, "--codec=av1")).contains("waits for its twin");
+
+      assertThat(soldClaims()).contains(old.getFileName().toString());
+      Files.move(aside, plain.resolve("0"));
+      soon(() -> assertThat(soldClaims()).contains(plain.getFileName().toString(), "twin"));
+    }
+  }
+
+  @Test
+  void aTitleThatWasOnlyEverInAv1IsSold() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      Path alone = showFolder(publish(0, "--codec=av1"));
+
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+
+      soon(() -> assertThat(soldClaims()).contains(alone.getFileName().toString()));
     }
   }
 

@@ -2,16 +2,21 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Gatherers;
 
 /**
  * A show that the same film and options once gave under another id. Tickets and showings name that
@@ -20,6 +25,65 @@ import java.util.function.Consumer;
  * @param copy its files, in a folder or a bucket
  */
 public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
+  /**
+   * Those that have lost their manifest or their date, for a publisher that cannot ask the
+   * catalogue. Only their recipe tells that they are versions of this title.
+   */
+  public static List<EarlierEncoding> besides(
+      Set<String> listedIds, ShowStorage storage, Copy published, ShowMaker today)
+      throws IOException {
+    List<StoredCopy> ofThisFilm =
+        StoredCopy.among(storage.names("")).stream()
+            .filter(folder -> !listedIds.contains(StoredCopy.idOf(folder)))
+            .map(folder -> new StoredCopy(storage, folder))
+            .gather(
+                Gatherers.mapConcurrent(
+                    TimedRead.AT_ONCE,
+                    (StoredCopy copy) -> Optional.of(copy).filter(it -> hasFilmOf(published, it))))
+            .flatMap(Optional::stream)
+            .toList();
+    List<EarlierEncoding> found = new ArrayList<>();
+    for (StoredCopy copy : ofThisFilm) {
+      if (copy.hasRecipe(today.asEarlierRelease().recipe())) {
+        found.add(new EarlierEncoding(entryOf(copy, published), copy));
+      }
+    }
+    return found;
+  }
+
+  private static boolean hasFilmOf(Copy published, StoredCopy copy) {
+    try {
+      return TimedRead.within(TimedRead.BRIEF, copy::film)
+          .equals(Optional.ofNullable(published.film()));
+    } catch (IOException unreadable) {
+      return false;
+    }
+  }
+
+  private static ShowEntry entryOf(StoredCopy copy, Copy like) throws IOException {
+    String id = StoredCopy.idOf(copy.folder());
+    Instant date =
+        copy.date()
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "the film is stored, but its earlier encoding %s has lost its date, which the catalogue has; repeat this while the cluster runs"
+                            .formatted(id)));
+    return new ShowEntry(
+        id,
+        like.title(),
+        like.seconds(),
+        like.byteScale(),
+        date,
+        0,
+        false,
+        copy.folder(),
+        List.of(date),
+        List.of(),
+        List.of(),
+        like.film());
+  }
+
   /**
    * Encodes only the damaged segments, in {@code work}, which it leaves for its caller to delete.
    */

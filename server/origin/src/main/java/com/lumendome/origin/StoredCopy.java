@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
@@ -31,6 +32,8 @@ public record StoredCopy(ShowStorage storage, String folder) {
 
   /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
   public static final String STAMP_FILE = "after-unpublish";
+
+  private static final String PAIRED_FILE = "paired";
 
   /** A later date is damaged, and might leave no room for the next version's. */
   private static final Instant END = Instant.parse("9999-01-01T00:00:00Z");
@@ -69,10 +72,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
   }
 
   public Copy describe(Manifest manifest, Instant date) throws IOException {
-    FilmCoding film =
-        manifest.video() == null
-            ? null
-            : text(FilmNotes.FILM_FILE).flatMap(FilmCoding::parse).orElse(null);
+    FilmCoding film = manifest.video() == null ? null : film().orElse(null);
     return new Copy(
         idOf(folder),
         manifest.title(),
@@ -83,6 +83,14 @@ public record StoredCopy(ShowStorage storage, String folder) {
         film);
   }
 
+  Optional<FilmCoding> film() throws IOException {
+    return text(FilmNotes.FILM_FILE).flatMap(FilmCoding::parse);
+  }
+
+  boolean hasRecipe(Digest recipe) throws IOException {
+    return text("recipe").map(String::strip).equals(Optional.of(recipe.toString()));
+  }
+
   /** See {@link FilmNotes#madeFrom}. */
   public boolean wasAlsoMadeFrom(FilmCoding film) throws IOException {
     return text(FilmNotes.MADE_FROM_FILE).flatMap(FilmCoding::parse).equals(Optional.of(film));
@@ -91,6 +99,17 @@ public record StoredCopy(ShowStorage storage, String folder) {
   /** See {@link FilmNotes#av1Only}. */
   boolean isAv1Only() throws IOException {
     return text(FilmNotes.AV1_ONLY_FILE).isPresent();
+  }
+
+  /** Has origins that get this AV1 copy before its twin in H.264 wait for that. */
+  public void markAsPaired() throws IOException {
+    if (!isPaired() && date().isPresent()) {
+      write(PAIRED_FILE, "\n".getBytes(UTF_8));
+    }
+  }
+
+  boolean isPaired() throws IOException {
+    return text(PAIRED_FILE).isPresent();
   }
 
   byte[] read(String file) throws IOException {

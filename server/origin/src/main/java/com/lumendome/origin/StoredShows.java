@@ -2,14 +2,12 @@ package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
-import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
-import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
@@ -53,16 +51,10 @@ final class StoredShows {
    * @param whole absent if the copy is missing, unfinished, damaged or unreadable
    * @param damage why it is damaged or unreadable
    * @param failed whether that is the storage's fault, and may pass
-   * @param needsH264 whether it is a new copy in AV1 that may take no H.264 version off sale
    */
-  record Reading(
-      @Nullable Offer whole,
-      String title,
-      @Nullable String damage,
-      boolean failed,
-      boolean needsH264) {
+  record Reading(@Nullable FoundCopy whole, String title, @Nullable String damage, boolean failed) {
     static Reading notWhole(String title, @Nullable String damage) {
-      return new Reading(null, title, damage, false, false);
+      return new Reading(null, title, damage, false);
     }
 
     boolean isUnread() {
@@ -153,7 +145,7 @@ final class StoredShows {
   boolean holdsOneOf(String folder, List<Instant> dates) {
     return reading(folder)
         .map(Reading::whole)
-        .filter(offer -> dates.contains(offer.copy().date()))
+        .filter(whole -> dates.contains(whole.copy().date()))
         .isPresent();
   }
 
@@ -249,8 +241,7 @@ final class StoredShows {
 
   /** Whether a whole copy is kept from the catalogue, since it would lock devices out. */
   boolean waitsForH264(Reading reading) {
-    Offer whole = reading.whole;
-    return reading.needsH264 && whole != null && catalogue().wouldDisplaceH264(whole);
+    return reading.whole != null && reading.whole.waitsForH264(catalogue());
   }
 
   /**
@@ -258,21 +249,14 @@ final class StoredShows {
    * #waitsForH264 wait}. Throws status 503 if not.
    */
   void offer() {
-    if (offerNews()) {
-      // A twin may have waited for one of those.
-      offerNews();
-    }
+    FoundCopy.offerNews(
+        () -> readings.values().stream().flatMap(reading -> Stream.ofNullable(reading.whole)),
+        this::catalogue,
+        this::propose);
   }
 
-  private boolean offerNews() {
-    List<Offer> offers =
-        readings.values().stream()
-            .filter(reading -> !waitsForH264(reading))
-            .flatMap(reading -> Stream.ofNullable(reading.whole))
-            .filter(offer -> !catalogue().listing(offer.copy().id()).knows(offer.copy().date()))
-            .map(offer -> new Offer(catalogue().keepingItsTwin(offer.copy()), offer.follows()))
-            .toList();
-    if (!offers.isEmpty() && !isInformed()) {
+  private void propose(List<Offer> offers) {
+    if (!isInformed()) {
       throw new HttpError(503, "this origin has not caught up with the control log");
     }
     try {
@@ -281,7 +265,6 @@ final class StoredShows {
           .map(batch -> new CatalogueChange.Found(batch).proposeTo(log).join().orThrow().index())
           .max(Long::compare)
           .ifPresent(index -> log.await(index).join());
-      return !offers.isEmpty();
     } catch (LogUnavailableException | CompletionException e) {
       throw new HttpError(503, "a new show cannot be published: " + Causes.describe(e));
     }
@@ -316,12 +299,7 @@ final class StoredShows {
     Optional<Reading> last = reading(folder);
     String title = titles.getOrDefault(folder, last.map(Reading::title).orElse(""));
     String damage = wholeCopies.isBeingChecked(folder) ? UnfinishedShow.BEING_CHECKED : why;
-    return new Reading(
-        last.map(Reading::whole).orElse(null),
-        title,
-        damage,
-        true,
-        last.filter(Reading::needsH264).isPresent());
+    return new Reading(last.map(Reading::whole).orElse(null), title, damage, true);
   }
 
   private Reading readNow(String folder) throws IOException {
@@ -343,10 +321,8 @@ final class StoredShows {
         return Reading.notWhole(manifest.title(), null);
       }
       long follows = isNew && show.unpublished() ? follows(copy, show) : 0;
-      FilmCoding film = found.film();
-      boolean needsH264 =
-          !onSale && film != null && film.codec() == VideoCodec.AV1 && !copy.isAv1Only();
-      return new Reading(new Offer(found, follows), manifest.title(), null, false, needsH264);
+      return new Reading(
+          FoundCopy.of(copy, new Offer(found, follows), show), manifest.title(), null, false);
     } catch (NoSuchFileException unfinished) {
       return Reading.notWhole(copy.workingTitle(), null);
     } catch (BadInputException e) {

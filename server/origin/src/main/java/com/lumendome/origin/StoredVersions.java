@@ -3,7 +3,6 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange;
-import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
@@ -13,7 +12,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** A title's versions, for a publisher whose storage may have copies that the catalogue lacks. */
 public final class StoredVersions {
@@ -23,24 +21,22 @@ public final class StoredVersions {
   public static List<ShowEntry> beside(List<ShowEntry> known, ShowStorage storage, String title)
       throws IOException {
     Set<String> ids = known.stream().map(ShowEntry::id).collect(Collectors.toSet());
-    List<CatalogueChange.Offer> offers =
+    List<FoundCopy> others =
         StoredCopy.among(storage.names("")).stream()
             .filter(folder -> !ids.contains(StoredCopy.idOf(folder)))
             .gather(
                 Gatherers.mapConcurrent(
                     TimedRead.AT_ONCE,
-                    (String folder) -> offer(new StoredCopy(storage, folder), title, known)))
+                    (String folder) -> read(new StoredCopy(storage, folder), title)))
             .flatMap(Optional::stream)
             .toList();
-    ShowCatalogue others = new ShowCatalogue();
-    offers.forEach(offer -> others.apply(new CatalogueChange.Found(List.of(offer))));
-    return Stream.concat(known.stream(), others.all().stream())
-        .sorted(ShowEntry.NEWEST_FIRST)
-        .toList();
+    ShowCatalogue catalogue = ShowCatalogue.of(known);
+    FoundCopy.offerNews(
+        others::stream, () -> catalogue, news -> catalogue.apply(new CatalogueChange.Found(news)));
+    return catalogue.all();
   }
 
-  private static Optional<CatalogueChange.Offer> offer(
-      StoredCopy copy, String title, List<ShowEntry> known) {
+  private static Optional<FoundCopy> read(StoredCopy copy, String title) {
     try {
       return TimedRead.within(
           TimedRead.BRIEF,
@@ -51,12 +47,9 @@ public final class StoredVersions {
               return Optional.empty();
             }
             CatalogueChange.Copy found = copy.describe(show, date.get());
-            FilmCoding film = found.film();
-            boolean waitsForH264 =
-                film != null && ShowCatalogue.wouldDisplaceH264(film, known) && !copy.isAv1Only();
-            return waitsForH264
-                ? Optional.empty()
-                : Optional.of(new CatalogueChange.Offer(found, 0));
+            return Optional.of(
+                FoundCopy.of(
+                    copy, new CatalogueChange.Offer(found, 0), ShowEntry.unknown(found.id())));
           });
     } catch (IOException | BadInputException notOnSale) {
       return Optional.empty();

@@ -7,16 +7,19 @@ import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.origin.EarlierEncoding;
+import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.ShowStorage;
 import com.lumendome.origin.StoredCopy;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** A title's versions, as they bear on a film that is being published into this storage. */
-record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst) {
+record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst, boolean catalogueAnswered) {
   /** The film under which a show pairs with its twin. */
   FilmCoding filmToState(String id, FilmCoding made) throws IOException {
     return Objects.requireNonNull(ShowCatalogue.filmToKeep(id, asItsH264States(made), newestFirst));
@@ -31,13 +34,26 @@ record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst) {
     }
   }
 
+  /** Marks each AV1 copy here that has a twin on sale, whichever of the two came first. */
+  void markPairs() throws IOException {
+    for (ShowEntry show : newestFirst) {
+      if (show.sellable()
+          && show.isIn(VideoCodec.AV1)
+          && !ShowCatalogue.inOtherCodecs(show, newestFirst).isEmpty()) {
+        for (StoredCopy copy : copiesOf(show)) {
+          copy.markAsPaired();
+        }
+      }
+    }
+  }
+
   /**
    * The stored copies of the shows on sale that the same film gave under other ids.
    *
    * @param mayBeLost whether a show that is not here is to be put here
    */
-  List<EarlierEncoding> earlierEncodings(Copy published, Predicate<String> mayBeLost)
-      throws IOException {
+  List<EarlierEncoding> earlierEncodings(
+      Copy published, ShowMaker maker, Predicate<String> mayBeLost) throws IOException {
     List<EarlierEncoding> found = new ArrayList<>();
     for (ShowEntry show : newestFirst) {
       if (show.sellable()
@@ -49,6 +65,10 @@ record FilmVersions(ShowStorage storage, List<ShowEntry> newestFirst) {
           found.add(new EarlierEncoding(show, new StoredCopy(storage, show.folder())));
         }
       }
+    }
+    if (!catalogueAnswered) {
+      Set<String> ids = newestFirst.stream().map(ShowEntry::id).collect(Collectors.toSet());
+      found.addAll(EarlierEncoding.besides(ids, storage, published, maker));
     }
     return found;
   }

@@ -6,6 +6,7 @@ import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
@@ -112,7 +113,8 @@ final class Publication implements VersionOrder, AutoCloseable {
         storage,
         (looked && known.isPresent() && storage.isBucket())
             ? known.get()
-            : StoredVersions.beside(known.orElse(List.of()), storage, title));
+            : StoredVersions.beside(known.orElse(List.of()), storage, title),
+        known.isPresent());
   }
 
   /** False only if origins answer, and each of those has the show. */
@@ -226,6 +228,9 @@ final class Publication implements VersionOrder, AutoCloseable {
     OriginClient.Sightings look = lookPatiently(up.origins, copy);
     List<ShowEntry> versions =
         ask(up, copy.title()).orElseThrow(() -> stillPending(String.valueOf(logFailure)));
+    if (isHeld(look)) {
+      requireTwinOnSale(copy, versions);
+    }
     boolean isUnseenRepair =
         versions.stream()
             .anyMatch(it -> it.id().equals(copy.id()) && it.sellable() && !it.knows(copy.date()));
@@ -240,6 +245,16 @@ final class Publication implements VersionOrder, AutoCloseable {
     // A silent origin publishes a new show on its return, but holds back one that was unpublished.
     boolean returns = versions.stream().anyMatch(it -> it.id().equals(copy.id()));
     return returns && !look.silent().isEmpty() && versions.stream().noneMatch(ShowEntry::sellable);
+  }
+
+  /** The earlier checks count a twin that is stored, which may be only half copied. */
+  private void requireTwinOnSale(Copy copy, List<ShowEntry> versions) throws IOException {
+    FilmCoding film = copy.film();
+    if (!av1Only && film != null && ShowCatalogue.wouldDisplaceH264(film, versions)) {
+      throw new IOException(
+          "the AV1 show is stored, and waits for its twin in H.264, which no origin has whole."
+              + " Finish copying that, publish the film without --codec, or give --av1-only");
+    }
   }
 
   /** An origin that serves the folder, and answers, has told the catalogue the copy's new date. */

@@ -133,7 +133,7 @@ public final class PublishCommand implements Callable<Integer> {
         keepH264(maker.film(), title, storage, publication);
         copy = write(maker, storage, publication);
         publication.commit(storage, copy);
-        mendEarlierEncodings(maker, copy, storage, shows, publication);
+        tendOtherVersions(maker, copy, storage, shows, publication);
       }
       spec.commandLine().getOut().println(copy.id());
     }
@@ -183,14 +183,22 @@ public final class PublishCommand implements Callable<Integer> {
     }
   }
 
-  private void mendEarlierEncodings(
+  private void tendOtherVersions(
       ShowMaker maker, Copy published, ShowStorage storage, Path work, Publication publication)
       throws IOException {
     if (published.film() == null) {
       return;
     }
+    FilmVersions versions = publication.versions(storage, title);
+    try {
+      versions.markPairs();
+    } catch (IOException e) {
+      note(
+          "the AV1 show cannot be marked as paired, so copy it only after its twin: "
+              + Causes.describe(e));
+    }
     for (EarlierEncoding show :
-        publication.versions(storage, title).earlierEncodings(published, publication::mayBeLost)) {
+        versions.earlierEncodings(published, maker, publication::mayBeLost)) {
       try (Progress progress = new Progress("Checking")) {
         new Publisher(work, publication, this::note)
             .mend(show, maker, done -> progress.show(done, show.entry().seconds()));
@@ -258,7 +266,7 @@ public final class PublishCommand implements Callable<Integer> {
       Copy copy = upload(new StoredCopy(waiting, made.folder()), made, store, publication);
       Folders.delete(waiting.path().resolve(made.folder()));
       publication.commit(store, copy);
-      mendEarlierEncodings(maker, copy, store, waiting.path(), publication);
+      tendOtherVersions(maker, copy, store, waiting.path(), publication);
       return copy;
     }
   }

@@ -40,6 +40,13 @@ public final class ShowCatalogue implements ControlPart {
 
   private final Map<String, ShowEntry> entries = new ConcurrentHashMap<>();
 
+  /** One of its own, on which a command may try changes out. */
+  public static ShowCatalogue of(List<ShowEntry> entries) {
+    ShowCatalogue catalogue = new ShowCatalogue();
+    entries.forEach(catalogue::put);
+    return catalogue;
+  }
+
   @Override
   public byte[] apply(long index, byte[] change) {
     return Json.write(apply(Json.read(change, CatalogueChange.class)));
@@ -139,7 +146,7 @@ public final class ShowCatalogue implements ControlPart {
 
   /** Whether an origin's offer would, by becoming the newest version on sale. */
   public synchronized boolean wouldDisplaceH264(Offer offer) {
-    ShowEntry taken = take(new Offer(keepingItsTwin(offer.copy()), offer.follows()));
+    ShowEntry taken = asTaken(offer);
     List<ShowEntry> versions = versions(taken.title());
     FilmCoding film = taken.film();
     return film != null
@@ -147,6 +154,18 @@ public final class ShowCatalogue implements ControlPart {
         && versions.stream()
             .noneMatch(it -> it.sellable() && it.published().isAfter(taken.published()))
         && wouldDisplaceH264(film, versions);
+  }
+
+  /** Whether an origin's offer would put a film on sale that is not sold in H.264. */
+  public synchronized boolean wouldSellOnlyInAv1(Offer offer) {
+    ShowEntry taken = asTaken(offer);
+    return taken.sellable()
+        && isOnlyInAv1(
+            taken.film(), versions(taken.title()).stream().filter(ShowEntry::sellable).toList());
+  }
+
+  private ShowEntry asTaken(Offer offer) {
+    return take(new Offer(keepingItsTwin(offer.copy()), offer.follows()));
   }
 
   private static boolean isOnlyInAv1(@Nullable FilmCoding film, List<ShowEntry> sellable) {
