@@ -13,6 +13,7 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Slowness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -62,6 +63,35 @@ class LateFetchTest {
     crashNeighborOf("bob");
 
     assertThat(viewer.got(BasePiece.class)).isEmpty();
+  }
+
+  @Test
+  void theCacheHearsOfAnArrivalsDeadlineBeforeItReadsAhead() {
+    assertDeadlineComesFirst(() -> rig.new Viewer("bob", 1, Need.DISPLACED, 1), 1);
+  }
+
+  @Test
+  void andOfASeeksDeadline() {
+    assertDeadlineComesFirst(
+        () -> {
+          viewer.epoch++;
+          viewer.startUs = rig.nowUs - 300_000_000;
+          viewer.bid(false);
+        },
+        300);
+  }
+
+  private void assertDeadlineComesFirst(Runnable move, int needed) {
+    rig.run(600); // A playhead is announced at most twice a second.
+    List<Integer> announcedBeforeAsks = new ArrayList<>();
+    rig.playingCalls = 0;
+    rig.fetched = (segment, _) -> segment != needed || announcedBeforeAsks.add(rig.playingCalls);
+
+    move.run();
+    rig.run(50);
+
+    assertThat(rig.playingCalls).isOne();
+    assertThat(announcedBeforeAsks).startsWith(0);
   }
 
   private void assertFedAfterANeighborCrashes() {

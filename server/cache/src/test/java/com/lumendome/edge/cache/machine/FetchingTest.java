@@ -16,6 +16,7 @@ import com.lumendome.edge.cache.machine.show.ReadAhead;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Bitrates;
+import com.lumendome.node.fill.SourceLoad;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.Counter;
 import java.util.ArrayList;
@@ -235,6 +236,18 @@ class FetchingTest {
     assertThat(stripesOf(42)).extracting(Stripes::stripeBytes).containsExactly(14_000, 14_000);
     rig.pass(100);
     assertThat(stripesOf(43)).containsExactly(Stripes.NONE);
+  }
+
+  @Test
+  void soDoesABusyOneThatPacesItsAnswersButNoSecondIsAsked() {
+    rig.bothOrigins(origin -> origin.delayMs = 150);
+    rig.bothOrigins(origin -> origin.load = new SourceLoad(2.3e6f, 1, 100));
+    rig.pass(600);
+
+    rig.cache.prepare(ID, 42);
+    rig.pass(100);
+
+    assertThat(stripesOf(42)).extracting(Stripes::stripeBytes).containsExactly(14_000);
   }
 
   @Test

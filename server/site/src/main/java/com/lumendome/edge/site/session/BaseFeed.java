@@ -70,6 +70,16 @@ public final class BaseFeed {
     messages = 0;
   }
 
+  /**
+   * After a start or a seek, call it before the cache hears of the playhead. That would read the
+   * same segment ahead in the background, and a request cannot be hurried once it has left.
+   */
+  void fetchNext(long nowUs) {
+    if (allowance.allowsDue(nowUs)) {
+      boolean _ = show.hasBase(next, slackUs.getAsLong());
+    }
+  }
+
   /** Goes back to the first of its messages that never left. None has left since that one. */
   void takeBack(List<SiteMessage> unsent) {
     for (SiteMessage message : unsent.reversed()) {

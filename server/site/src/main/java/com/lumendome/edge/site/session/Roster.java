@@ -84,6 +84,7 @@ public final class Roster {
     }
     MediaSession stream = session.startStream(show, allowance);
     streams.add(stream);
+    stream.base.fetchNext(nowUs);
     stream.advance(nowUs);
   }
 

@@ -280,6 +280,7 @@ public final class Session {
     if (stream != null) {
       stream.follow(playhead, latest);
     }
+    boolean sought = latest.epoch() != playhead.epoch();
     playhead = latest;
     boolean atTheEnd = stream != null && latest.positionMs() >= stream.segments * Grid.SEGMENT_MS;
     finishedAtUs = atTheEnd ? Math.min(finishedAtUs, nowUs) : Long.MAX_VALUE;
@@ -291,6 +292,9 @@ public final class Session {
     }
     clock.report(playhead, report, nowUs);
     path.report(report, nowUs);
+    if (stream != null && sought) {
+      stream.base.fetchNext(nowUs);
+    }
   }
 
   /**

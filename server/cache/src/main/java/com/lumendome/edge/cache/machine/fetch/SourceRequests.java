@@ -182,7 +182,9 @@ final class SourceRequests {
    * stripes: a cache makes all requests for a file that it lacks wait for the first.
    */
   private Stripes stripes(Remote remote, Fetch<?> fetch) {
-    return remote.kind == Remote.Kind.ORIGIN && mayRush(fetch)
+    // An origin that knows its link sends stripes one after another, so they make no burst.
+    boolean isSafe = remote.delay.load().hasQueue() ? isPressedByDistance(fetch) : mayRush(fetch);
+    return remote.kind == Remote.Kind.ORIGIN && isSafe
         ? Stripes.over(remotes.pinger(remote).idleConnections() / 2, fetch.bytes)
         : Stripes.NONE;
   }
@@ -193,11 +195,14 @@ final class SourceRequests {
    * choice.
    */
   boolean mayRush(Fetch<?> fetch) {
-    return fetch.isUrgent(time.nowMs())
-        && remotes.areFar()
+    return isPressedByDistance(fetch)
         && !isCrowded()
         && (window.bytes() >= BURSTS_A_WINDOW * (long) fetch.bytes
             || remotes.roundTripMs() > VERY_FAR_MS);
+  }
+
+  private boolean isPressedByDistance(Fetch<?> fetch) {
+    return fetch.isUrgent(time.nowMs()) && remotes.areFar();
   }
 
   /** Whether it has waited in a queue: on the path, as pings show, or at the source. */
