@@ -1,0 +1,49 @@
+# A long fall of a viewer's link costs a stall that a fuller buffer would have prevented
+
+**Found by** the project's own simulations of [slow links](slow-link-starts-late.md).
+
+**How it showed.** At a full site, a viewer's link of 50 Mbps fell to 0.5 for 10 s. The viewer had been sent sharp tiles until then, but held only about 5 s of base layer, and stalled.
+
+**Cause.** Promise 3 counts on base layer being sent up to 9 s early whenever the link can carry it. A site put only 3.5 s before sharp tiles. The auction used the rest of the buffer as its store of link time, which it keeps about half full and empties in a firework.
+
+**Fix.** Both uses get their own part of the buffer. Players ask for 16 segments in place of 10, which sites of 0.6.0 accept. The lower 9.5 s are a *cushion*, which a site fills before it sells anything, and the auction's store lies above that with the size that it had.
+
+The cushion is not made *due*. What is due goes before other sites' fetches and is sent however short the CPU or the network is, and a rush would then hold up those who are about to stall.
+
+## What was tried
+
+All is simulated, in one run each. *Falls* are 150 runs of six viewers on a full site. One link of 5 to 50 Mbps falls to between 0 and 1, from 1 to 14 s after the join and for 2 to 12 s, with round trips of 10 to 200 ms. The harness was not kept.
+Quality is `worst5_db` of the reference show, with 200 aligned viewers for 60 s and seed 1001.
+
+| Option | Falls with a late base layer | Quality |
+|---|---|---|
+| Before | 53 | 36.52 |
+| Keep a buffer of 10 segments full, before any sharp tile | 17 | 35.72 |
+| 16 segments, and a cushion before any sharp tile | 5 | 35.72 |
+| The cushion takes at most 55% of a tick, and the price does not know | | 35.70 |
+| **It takes at most what filling always could, and the price allows for that** | 7 | 36.12 |
+| Filling takes 25% of what is left for sharp tiles, and not 37% | | 36.30 |
+
+The first guess was that the cost would lie in fireworks, for want of a store. Nearly all of it lies in the start, where a whole audience needs 6 s more of base layer at once. Without a bound, the first second scored 29.9 dB in place of 42.2.
+A bound alone won nothing, since the auction went on selling link that the cushions took.
+
+The first form broke a pinned rush in `NarrowNetworkTest` by 0.09 s, though over 40 seeds it failed once, as the old code does. Giving cushions all that a tight network had to spare was no better: 3 of 60 failed.
+Now a tick whose due base layer has already taken the cushions' share fills none. The pinned rush passes with that, which may be chance.
+
+## Cost
+
+Each viewer gets 6 s more of base layer at its start and after a seek, which is 0.9 MB at full size.
+
+| Run | Worst 5% before | After |
+|---|---|---|
+| The reference show, aligned | 36.52 | 36.12 |
+| The same, spread | 36.82 | 36.35 |
+| 80 viewers for only 16 s | 36.46 | 35.00 |
+
+The aligned show's mean falls from 37.55 to 37.53 dB. Its first seven seconds lose 1.2 to 2.0 dB, and from the 15th to the 30th none loses more than 0.1. Two rivals' means over 20 s fell just below their floors in `RivalsTest`, which were lowered by 0.1 and 0.2 dB.
+
+A site that is short of CPU or disk takes longer to fill its buffers. With no origin and a disk of 750 reads a second, sharp tiles came back about 3 s later. The two tests of such sites now score the time after the filling, with the same limits.
+
+A player of 0.6.0 asks for 10 segments, and is served as before. A fall in the first seconds [can still stall](slow-link-starts-late.md#on-a-link-that-falls-soon-after-the-start).
+
+**Tests.** `aLinkThatFallsForTenSecondsCostsNoStall` and `norDoesOneThatAlmostStopsInMidPlay`, in `FadingLinkTest`.
