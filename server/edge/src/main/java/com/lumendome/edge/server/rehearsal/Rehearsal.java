@@ -82,6 +82,7 @@ final class Rehearsal {
   static final Duration LENGTH = Duration.ofSeconds(3);
 
   private static final Duration HALF = LENGTH.dividedBy(2);
+  private static final Duration TICK = Duration.ofNanos(LinkBudget.TICK_US * 1_000);
   private static final double WIRE_BYTES_PER_SECOND =
       2 * VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
 
@@ -158,7 +159,7 @@ final class Rehearsal {
           connect(number, false, port.address(), dialTls, clients);
           Thread.sleep(HALF.dividedBy(VIEWERS));
         }
-        SiteStatus status = Answers.await(loop.call(_ -> driver.site().status()));
+        SiteStatus status = awaitSale(loop, driver.site(), over);
         // Only now, since a site that is short of CPU sells nothing, and its auction stays cold.
         Semaphore places = new Semaphore(PASSERS_BY);
         long endUs = nowUs() + HALF.toNanos() / 1_000;
@@ -169,11 +170,25 @@ final class Rehearsal {
           }
         }
         clients.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
-        Thread.sleep(Duration.ofNanos(2 * LinkBudget.TICK_US * 1_000)); // it sees them leave
+        Thread.sleep(TICK.multipliedBy(2)); // it sees them leave
         return status;
       }
     } finally {
       clients.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
+  }
+
+  /** On slow cores the joins leave no CPU to sell for a moment. It waits {@link #HALF} at most. */
+  private static SiteStatus awaitSale(MachineLoop loop, Site site, BooleanSupplier over)
+      throws IOException, InterruptedException {
+    long endUs = nowUs() + HALF.toNanos() / 1_000;
+    while (true) {
+      SiteStatus status = Answers.await(loop.call(_ -> site.status()));
+      boolean sells = status.seated() > 0 && status.grantedRate() > 0;
+      if (sells || nowUs() >= endUs || over.getAsBoolean()) {
+        return status;
+      }
+      Thread.sleep(TICK);
     }
   }
 

@@ -22,7 +22,7 @@ final class RehearsalBackend implements Peers {
   static final String SITE = "rehearsal";
   static final List<String> STORES = List.of("t1", "t2", "t3");
   static final SeatMap SEATS =
-      new SeatMap(List.of(List.of("r1", "r2", "r3")), SeatMap.MIN_LEASE_US);
+      new SeatMap(List.of(List.of("r1", "r2", "r3")), SeatMap.MAX_LEASE_US);
 
   private static final List<byte[]> MAPS =
       Collections.nCopies(MapWindow.SEGMENTS, new byte[CrowdMap.MAX_BYTES / 2]);
@@ -32,8 +32,11 @@ final class RehearsalBackend implements Peers {
 
   RehearsalBackend(MachineLoop loop) {
     this.loop = loop;
+    // They had no earlier life, whose seats a registrar waits out in silence.
+    long startedUs = nowUs() - SeatMap.MAX_LEASE_US;
     for (String name : SEATS.groups().getFirst()) {
-      registrars.put(name, new Registrar(SEATS, (_, reply) -> loop.deliver(name, reply), nowUs()));
+      registrars.put(
+          name, new Registrar(SEATS, (_, reply) -> loop.deliver(name, reply), startedUs));
     }
   }
 

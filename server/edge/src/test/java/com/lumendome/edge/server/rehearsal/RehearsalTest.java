@@ -17,8 +17,6 @@ class RehearsalTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theStandInsAreSeatedAndBuyTiles(boolean sharded, @TempDir Path folder) throws Exception {
-    // On slow cores, a cold JVM spends its first rehearsal loading classes.
-    Rehearsal.play(new Auction(), sharded, Optional.empty(), () -> {}, folder, () -> false);
     AtomicInteger tickets = new AtomicInteger();
 
     SiteStatus status =
