@@ -6,7 +6,7 @@
 
 **`BrowserMessagesIT`.** There are two likely causes. Beside a busy loop, one test reloaded the page as a showing ended, before the page had noted that. It then played only the last moment, which the test missed, so it now waits for the note. Another test encoded 8 s of AV1, which took 121 s of its 180 on a faster day, and the class ran 80 s longer than usual when it failed. The film is now 1 s, repeated for 8, and that test takes 40 s.
 
-**`DashboardNetworkIT`.** It expected "went silent, with 4 viewers", and the page said 3. A record of the rows showed that players do leave a cold site and come back: s2 had 3, and then 4. The test now takes the count that s2's row last showed, and demands the same of the event and of the neighbors' counts of those they took in.
+**`DashboardNetworkIT`.** It expected "went silent, with 4 viewers", and the page said 3. A record of the rows showed that players do leave a cold site and come back: s2 had 3, and then 4. The test now takes the count that s2's row last showed, and demands the same of the event and of the neighbors' counts of those they took in. The players' own record must agree.
 
 Two more failed once each in later runs. Their causes are read, and were not reproduced.
 

@@ -6,11 +6,15 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.sun.security.auth.module.UnixSystem;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -23,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DashboardNetworkIT {
   /**
    * Cold viewers all over a show take about half of their fill links. At a smaller scale, the least
-   * queue of a shaper would last over a second, and silence the nodes. The test ends the run.
+   * queue of a shaper would last over a second, and silence the nodes.
    */
   private static final String SCENARIO =
       """
@@ -76,6 +80,9 @@ class DashboardNetworkIT {
         assertThat(numbers(fills.get()).max().orElseThrow()).as("fill").isBetween(25, 100);
         assertThat(numbers(bookings.get()).max().orElseThrow()).as("booked").isBetween(1, 100);
         assertThat(browser.errors()).isEmpty();
+
+        run.process().waitFor();
+        assertPlayersRecordedAtS2(lost);
       }
     }
   }
@@ -90,6 +97,51 @@ class DashboardNetworkIT {
         });
     assertThat(counts.getLast()).as("the viewers of s2").isPositive();
     return counts.getLast();
+  }
+
+  /** The page's last word from s2 is of the 2 s before the cut, in which a player may move. */
+  private void assertPlayersRecordedAtS2(int shown) throws IOException {
+    Path record = folder.resolve("out/record");
+    long cutUs =
+        lines(record, "run.txt").stream()
+            .filter(line -> line[0].equals("fault"))
+            .mapToLong(line -> Long.parseLong(line[1]))
+            .findFirst()
+            .orElseThrow();
+    long sinceUs = cutUs - 2_000_000;
+    Map<String, Long> offsetsUs = new HashMap<>();
+    Map<String, Long> cameUs = new HashMap<>();
+    Map<String, Long> leftUs = new HashMap<>();
+    String player = "";
+    for (String[] line : lines(record, "*.viewers")) {
+      if (line[0].equals("@")) {
+        player = line[1];
+      } else if (line[0].equals("clock")) {
+        offsetsUs.put(player, Long.parseLong(line[2]) - Long.parseLong(line[1]));
+      } else if (line[0].equals("welcome") && line[3].equals("s2")) {
+        cameUs.put(player + " " + line[2], Long.parseLong(line[1]) + offsetsUs.get(player));
+      } else if (line[0].equals("close")) {
+        leftUs.put(player + " " + line[2], Long.parseLong(line[1]) + offsetsUs.get(player));
+      }
+    }
+    int throughout = 0;
+    int atTimes = 0;
+    for (Map.Entry<String, Long> came : cameUs.entrySet()) {
+      long untilUs = leftUs.getOrDefault(came.getKey(), Long.MAX_VALUE);
+      throughout += came.getValue() < sinceUs && untilUs > cutUs ? 1 : 0;
+      atTimes += came.getValue() < cutUs && untilUs > sinceUs ? 1 : 0;
+    }
+    assertThat(shown).as("the viewers of s2").isBetween(throughout, atTimes);
+  }
+
+  private static List<String[]> lines(Path record, String glob) throws IOException {
+    List<String[]> lines = new ArrayList<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(record, glob)) {
+      for (Path file : files) {
+        Files.readAllLines(file).forEach(line -> lines.add(line.split(" ", -1)));
+      }
+    }
+    return lines;
   }
 
   /** A command that runs its arguments in the network of the runner's second process. */
