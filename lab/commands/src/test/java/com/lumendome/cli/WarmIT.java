@@ -129,6 +129,25 @@ class WarmIT {
   }
 
   @Test
+  void theCommandSitsOutASitesRestart() throws Exception {
+    start(100, "");
+    String show = publish("encore", 3, 1);
+    Path last = folder.resolve("shows/" + show + "/2/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    Files.createSymbolicLink(last, folder.resolve("later"));
+    CompletableFuture<String> warm =
+        CompletableFuture.supplyAsync(() -> lumen(0, "warm", "encore"), Thread::startVirtualThread);
+    await().atMost(WAIT).until(() -> segments(show) == 2);
+
+    started.removeLast().close();
+    Files.move(aside, folder.resolve("later"));
+    startSite();
+
+    assertThat(warm.get()).contains("1 of 1 sites hold the show");
+    assertThat(segments(show)).isEqualTo(3);
+  }
+
+  @Test
   void aStandingOrderBringsBackWhatARunningSiteLoses() throws IOException {
     start(100, "");
     String show = publish("encore", 40, 1);

@@ -386,6 +386,7 @@ public final class WarmCommand implements Callable<Integer> {
         STALL.plusMillis(
             mbps == null ? 0 : (long) (Bitrates.FULL_SIZE.segmentBytes() * 8 / 1e3 / mbps));
     int done = -1;
+    boolean hasCatalog = false;
     long movedNs = System.nanoTime();
     while (true) {
       Warming state;
@@ -393,12 +394,21 @@ public final class WarmCommand implements Callable<Integer> {
         state = client.post(site, path, Map.of(), Warming.class);
       } catch (HttpError e) {
         // Once the site has the show's catalog, it sits out throttling by itself.
-        if (e.status() != 503 || done >= 0 || System.nanoTime() - movedNs > STALL.toNanos()) {
+        if (e.status() != 503 || hasCatalog || System.nanoTime() - movedNs > STALL.toNanos()) {
           throw e;
         }
         Thread.sleep(POLL_PERIOD);
         continue;
+      } catch (IOException e) {
+        // A site that restarts, or is cut off for a while, goes on with its order.
+        if (done < 0 || System.nanoTime() - movedNs > stall.toNanos()) {
+          throw e;
+        }
+        hasCatalog = false;
+        Thread.sleep(POLL_PERIOD);
+        continue;
       }
+      hasCatalog = true;
       watcher.accept(state);
       if (state.total() > 0 && state.done() >= state.total()) {
         return;
