@@ -32,14 +32,17 @@ A second connection for every join would at best act as a window of 20, which is
 
 ## On a link that falls soon after the start
 
-A long fall in mid-play [is mended](falling-link-stalls.md) by a cushion of 9.5 s. One that begins before the cushion is full can still break the promise. Of 150 random falls, seven do, and each begins within 4.1 s of the join and lasts 9 s or more.
+In one simulated run, a viewer with 50 Mbps for its first 3 s was sent base layers only 1.8 s ahead, at one a second. When its link fell to 0.5 Mbps, it stalled for 0.56 s and 1.4 s.
 
-| Runs | What held the cushion back |
-|---|---|
-| 4 | A round trip of 200 ms. The checker counts the link from three round trips on, while TCP is still opening its window |
-| 2 | The site's own link of 30 Mbps, on which six viewers filled their buffers at once |
-| 1 | A link of 5 Mbps was sent only 2.7. That was not traced further |
+That run was not kept, so 48 were simulated: a link of 50 Mbps falls to 0.5 at 1.5, 3 or 6 s after the join, with round trips of 10 to 200 ms, beside one or four other viewers. These are the runs with a late base layer, of 24 in each cell.
 
-**Failed attempts.** Cushions that may take the site's whole link won two of the seven, and left a rush with no sharp tile for its first second. Letting them queue for 100 or 800 ms on the viewer's link, in place of 45, won none and one of four that were tried.
+| Base layer that goes before sharp tiles | A fall of 4 s | A fall of 10 s |
+|---|---|---|
+| 3.5 s, as today | 2 | 20 |
+| 9 s | 2 | 6 |
 
-**Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and two in `FadingLinkTest` are expected to fail.
+So the schedule's 3.5 s do ride out a short fall. The two exceptions fall at 1.5 s with a round trip of 200 ms, when TCP has had few round trips to open its window. A long fall stalls because the promise counts on a full buffer, while the auction fills the rest of it only when sharp tiles are cheap.
+
+**Attempt.** The second row was not kept. It still breaks the promise, and it leaves the auction no buffer to draw on when a firework turns the crowd. A [larger buffer with a cushion](../base-cushion.md) did better, but harmed sites that are short of CPU or disk.
+
+**Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

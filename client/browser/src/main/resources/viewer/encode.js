@@ -12,7 +12,7 @@ import { TILES, TOP_LEVEL } from './sphere.js';
 /** @typedef {{mediaMs: number, gaze: Pose}} Sample */
 /** @typedef {{startupMs: number, playedMs: number, stalls: number, stalledMs: number, moves: number, scoredMs: number, quality: number}} Experience */
 
-export const BUFFER_SEGMENTS = 16;
+export const BUFFER_SEGMENTS = 10;
 export const SPARE_SEGMENTS = 4;
 export const Need = { newcomer: 0, displaced: 1, lastResort: 2 };
 

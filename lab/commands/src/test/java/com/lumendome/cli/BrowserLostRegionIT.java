@@ -62,7 +62,7 @@ class BrowserLostRegionIT {
           .atMost(WAIT)
           .until(player::stats, it -> it.site().equals("s1") && it.bufferedUs() >= 9_000_000);
       long stalledUs = player.stats().stalledUs();
-      long pastTheBufferUs = player.stats().positionUs() + 20_000_000;
+      long pastTheBufferUs = player.stats().positionUs() + 14_000_000;
       List<String> stalls = browser.texts("#stalls");
 
       cluster.freeze("s1");

@@ -11,6 +11,12 @@ final class BaseReadAhead implements PriceSearch.Supply {
   private static final double TARGET_FILL = 0.55;
   private static final double MAX_PACE = 2;
 
+  /**
+   * Filling takes at most this part of what is left for sharp tiles. That is the full pace at a
+   * full site, and less at one that is short of CPU or overloaded.
+   */
+  private static final double MOST_OF_SHARP = 0.37;
+
   private static final double USUAL_PRICE_S = 6;
 
   /**
@@ -22,10 +28,7 @@ final class BaseReadAhead implements PriceSearch.Supply {
   /** The usual price follows a move of more steps than this at once, such as a site filling up. */
   private static final double USUAL_PRICE_BAND = 2;
 
-  /**
-   * The pace returns to 1 over this last part of a full or an empty store. Below empty it goes on
-   * rising, so that the price allows for the cushions that the site fills.
-   */
+  /** The pace returns to 1 over this last part of a full or an empty store. */
   private static final double BRIM = 0.125;
 
   private final SupplyDip dip = new SupplyDip();
@@ -36,7 +39,6 @@ final class BaseReadAhead implements PriceSearch.Supply {
   private double sharpRate;
   private double baseRate;
   private double fill;
-  private double affordable;
 
   /**
    * @param priceOffset the steps that make this tick's prices comparable with earlier ones
@@ -46,8 +48,6 @@ final class BaseReadAhead implements PriceSearch.Supply {
     sharpRate = market.sharpBytesPerSecond();
     baseRate = market.baseBytesPerSecond();
     fill = market.readAheadFill();
-    affordable =
-        Math.max(1, market.mostBaseShare() * (sharpRate + baseRate) / Math.max(1, baseRate));
   }
 
   @Override
@@ -62,7 +62,9 @@ final class BaseReadAhead implements PriceSearch.Supply {
     double pace = 1 + PER_OCTAVE * cheapOctaves + PER_FILL * (TARGET_FILL - fill);
     double slowest = Math.max(0, 1 - fill / BRIM);
     double fastest = Math.min(MAX_PACE, 1 + (1 - fill) / BRIM);
-    return Math.min(affordable, Math.max(slowest, Math.min(pace, fastest)));
+    double affordable = 1 + MOST_OF_SHARP * sharpRate / Math.max(1, baseRate);
+    fastest = Math.min(fastest, affordable);
+    return Math.clamp(pace, slowest, fastest);
   }
 
   /** This tick's part of the read-ahead. */

@@ -4,9 +4,6 @@ import java.util.function.IntConsumer;
 
 /** One tick of a site's link, after the base layer that is due and the tiles under way. */
 public interface Market {
-  /** Of what the steady base layer leaves, the part that filling buffers never takes. */
-  double KEPT_FOR_SHARP = 0.63;
-
   long nowUs();
 
   long tickUs();
@@ -31,20 +28,8 @@ public interface Market {
    */
   long readAhead(long maxBytes);
 
-  /**
-   * How full the viewers' base buffers are: 1 if all are full, and 0 if all hold only their
-   * cushions. Below that, the site fills them before it sells anything.
-   */
+  /** How full the viewers' base buffers are: 0 if all hold only what is due, 1 if all are full. */
   double readAheadFill();
-
-  /**
-   * The part of the link that base layer may take while buffers fill. That is about twice what is
-   * played at a full site, and less at one that is short of CPU or overloaded.
-   */
-  default double mostBaseShare() {
-    double sharp = sharpBytesPerSecond();
-    return 1 - KEPT_FOR_SHARP * sharp / Math.max(1, sharp + baseBytesPerSecond());
-  }
 
   /** Calls {@code work} for each of so many shards, perhaps all at once, and waits for them. */
   default void inShards(int shards, IntConsumer work) {

@@ -13,7 +13,6 @@ import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.ShowingOffice;
 import com.lumendome.origin.TicketOffice;
-import com.lumendome.protocol.Hello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -33,7 +32,7 @@ final class Storefront implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** A player is sent base layers up to this far past where it stops. */
-  private static final int BUFFER_SEGMENTS = Hello.MAX_BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS;
+  private static final int BUFFER_SEGMENTS = 12;
 
   /** A show's id, and a ticket to it for each viewer. */
   record Tickets(Digest show, Map<String, String> byViewer) {

@@ -9,15 +9,6 @@ import java.util.Map;
 public final class Reports {
   private Reports() {}
 
-  /** The mean quality from some time on, such as when the buffers have filled. */
-  public static double meanDbFrom(Report report, double fromS) {
-    return report.timeline().stream()
-        .filter(point -> point.atS() >= fromS)
-        .mapToDouble(Timeline.Point::meanDb)
-        .average()
-        .orElseThrow();
-  }
-
   public static Report of(Scores scores, Fault... faults) {
     RunFacts facts =
         new RunFacts(

@@ -21,11 +21,11 @@ class RivalsTest {
   @ParameterizedTest
   @CsvSource({
     "sphere, 32.9",
-    "flare, 36.4",
+    "flare, 36.5",
     "dragonfly-long, 35.2",
     "dragonfly, 36.5",
     "round, 36.5",
-    "equal, 37.1"
+    "equal, 37.3"
   })
   void keepsThePromisesAndItsQuality(String policy, double leastMeanDb) throws IOException {
     Path file =

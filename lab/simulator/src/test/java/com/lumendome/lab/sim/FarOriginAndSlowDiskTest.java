@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
-import com.lumendome.lab.report.Reports;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
@@ -105,7 +104,7 @@ class FarOriginAndSlowDiskTest {
                 """);
 
     assertThat(report.quality().stallS()).isZero();
-    assertThat(Reports.meanDbFrom(report, 12)).isGreaterThan(33);
+    assertThat(report.quality().view().meanDb()).isGreaterThan(33);
   }
 
   @Test

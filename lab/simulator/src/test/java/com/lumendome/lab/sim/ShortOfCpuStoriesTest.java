@@ -3,7 +3,6 @@ package com.lumendome.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.LumenPolicy;
-import com.lumendome.lab.report.Reports;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
@@ -154,13 +153,13 @@ class ShortOfCpuStoriesTest {
 
   private double meanDb(double cpuShare) throws IOException {
     Story story =
-        new Story(36)
+        new Story(16)
             .admitting(30)
             .viewers(30, "A")
             .unsteered()
             .weather(SimulatedConditions.CALM.withCpuShare(cpuShare));
     Simulation.Checked result = story.simulation().check(folder);
     assertThat(result.verdict().held()).isTrue();
-    return Reports.meanDbFrom(result.report(), 22); // With half the CPU, buffers fill for 20 s.
+    return result.report().quality().view().meanDb();
   }
 }

@@ -108,7 +108,7 @@ class StoriesTest {
             .report();
 
     assertThat(report.quality().stallS()).isZero();
-    assertThat(report.slowLinkQuality().stallS()).isBetween(44.0, 54.0);
+    assertThat(report.slowLinkQuality().stallS()).isBetween(50.0, 60.0);
     assertThat(lines(folder, "deaf", "play").getLast().atS()).isGreaterThan(73);
     assertThat(report.promises().get("order").violations()).isZero();
   }

@@ -40,11 +40,7 @@ final class SliceSale implements Market {
   }
 
   void run() {
-    double share = mostBaseShare();
-    // While what is due takes that share by itself, cushions would only queue in its way.
-    boolean spare = baseBytes() < share * (baseBytes() + bytesLeft());
-    long cushionBytes = spare ? shard.filler.fillCushions((long) (share * bytesLeft())) : 0;
-    readAheadBytes = cushionBytes + readAhead(readAheadBytes - cushionBytes);
+    readAheadBytes = readAhead(readAheadBytes);
     sell();
   }
 

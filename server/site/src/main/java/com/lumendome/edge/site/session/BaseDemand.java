@@ -11,7 +11,7 @@ public final class BaseDemand {
   /** A full buffer. Whole numbers keep the sums exact. */
   private static final int FULL = 1_000;
 
-  private static final int NOT_FILLING = Integer.MIN_VALUE;
+  private static final int NOT_FILLING = -1;
 
   private final List<Part> wanting = new ArrayList<>();
   private int stale;
@@ -46,7 +46,7 @@ public final class BaseDemand {
 
     private void set(long rate, int fill, boolean wanted) {
       bytesPerSecond += rate - ownBytesPerSecond;
-      filled += (fill == NOT_FILLING ? 0 : fill) - (ownFill == NOT_FILLING ? 0 : ownFill);
+      filled += Math.max(0, fill) - Math.max(0, ownFill);
       filling += (fill == NOT_FILLING ? 0 : 1) - (ownFill == NOT_FILLING ? 0 : 1);
       ownBytesPerSecond = rate;
       ownFill = fill;
@@ -67,12 +67,12 @@ public final class BaseDemand {
     return bytesPerSecond;
   }
 
-  /** What the buffers that may be filled can hold beyond their cushions, in thousandths of one. */
+  /** What the buffers that may be filled can hold beyond what is due, in thousandths of one. */
   public long space() {
     return (long) FULL * filling;
   }
 
-  /** How much of that they hold, less what their cushions lack. */
+  /** How much of that they hold. */
   public long filled() {
     return filled;
   }
@@ -93,8 +93,8 @@ public final class BaseDemand {
 
   private static int fillOf(MediaSession stream) {
     long spanUs =
-        (stream.session.hello.bufferSegments() - 1) * Grid.SEGMENT_US - stream.cushionUs();
-    long heldUs = stream.baseSlackUs() - stream.cushionUs() - Grid.SEGMENT_US;
-    return Math.clamp(FULL * heldUs / spanUs, -FULL, FULL);
+        (stream.session.hello.bufferSegments() - 1) * Grid.SEGMENT_US - BaseSchedule.DUE_US;
+    long heldUs = stream.baseSlackUs() - BaseSchedule.DUE_US - Grid.SEGMENT_US;
+    return Math.clamp(FULL * heldUs / spanUs, 0, FULL);
   }
 }

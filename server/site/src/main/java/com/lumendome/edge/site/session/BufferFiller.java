@@ -33,17 +33,6 @@ public final class BufferFiller {
     }
   }
 
-  /** Serves those who hold less than their cushion. It may pass {@code maxBytes} by a segment. */
-  public long fillCushions(long maxBytes) {
-    long before = budget.baseBytes();
-    if (mayGoOn(before + maxBytes)) {
-      List<MediaSession> lacking = demand.wanting();
-      lacking.removeIf(stream -> stream.baseSlackUs() >= stream.cushionUs());
-      sendBySlack(lacking, before + maxBytes);
-    }
-    return budget.baseBytes() - before;
-  }
-
   /**
    * Sends whole segments where it can, so it may pass {@code maxBytes}, but never the tick. Viewers
    * that are owed a sign of life go first: that saves a flush, and delays none of their sharp
@@ -58,17 +47,11 @@ public final class BufferFiller {
         readAhead(idle.get(i));
       }
     }
-    if (mayGoOn(until)) {
-      sendBySlack(demand.wanting(), until);
+    List<MediaSession> all = mayGoOn(until) ? bySlack(demand.wanting()) : List.of();
+    for (int i = 0; i < all.size() && mayGoOn(until); i++) {
+      readAhead(all.get(i));
     }
     return budget.baseBytes() - before;
-  }
-
-  private void sendBySlack(List<MediaSession> streams, long untilBaseBytes) {
-    List<MediaSession> inTurn = bySlack(streams);
-    for (int i = 0; i < inTurn.size() && mayGoOn(untilBaseBytes); i++) {
-      readAhead(inTurn.get(i));
-    }
   }
 
   private boolean mayGoOn(long untilBaseBytes) {

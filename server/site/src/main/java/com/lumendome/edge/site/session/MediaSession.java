@@ -24,9 +24,6 @@ public final class MediaSession implements Bidder {
   /** A player asks a second site with 2 s in hand, and must hear before then why it waits. */
   private static final long SHORT_US = 3_000_000;
 
-  /** The auction may let a full buffer run down by this much while sharp tiles are dear. */
-  private static final long LENT_US = 6_500_000;
-
   public final Session session;
   final TileSource.Show show;
   public final BaseFeed base;
@@ -147,15 +144,6 @@ public final class MediaSession implements Bidder {
       limit = reported + session.hello.bufferSegments() + Hello.SPARE_SEGMENTS;
     }
     return Math.min(segments, limit) - base.next();
-  }
-
-  /**
-   * So much base layer goes before sharp tiles, to outlast a fall of the viewer's link. The largest
-   * buffer gives 9.5 s, and promise 3 counts on 9.
-   */
-  long cushionUs() {
-    return Math.max(
-        BaseSchedule.DUE_US, session.hello.bufferSegments() * Grid.SEGMENT_US - LENT_US);
   }
 
   /** Whether it has been sent nothing beyond the segment on screen. */

@@ -1,12 +1,14 @@
-# A long fall of a viewer's link costs a stall that a fuller buffer would have prevented
+# A cushion of base layer against a falling link
 
-**Found by** the project's own simulations of [slow links](slow-link-starts-late.md).
+This is an attempt that was [undone](#why-it-was-undone). Commit b3b0ab33 has its code.
+
+**Found by** the project's own simulations of [slow links](bugs/slow-link-starts-late.md).
 
 **How it showed.** At a full site, a viewer's link of 50 Mbps fell to 0.5 for 10 s. The viewer had been sent sharp tiles until then, but held only about 5 s of base layer, and stalled.
 
 **Cause.** Promise 3 counts on base layer being sent up to 9 s early whenever the link can carry it. A site put only 3.5 s before sharp tiles. The auction used the rest of the buffer as its store of link time, which it keeps about half full and empties in a firework.
 
-**Fix.** Both uses get their own part of the buffer. Players ask for 16 segments in place of 10, which sites of 0.6.0 accept. The lower 9.5 s are a *cushion*, which a site fills before it sells anything, and the auction's store lies above that with the size that it had.
+**Attempt.** Both uses get their own part of the buffer. Players ask for 16 segments in place of 10, which sites of 0.6.0 accept. The lower 9.5 s are a *cushion*, which a site fills before it sells anything, and the auction's store lies above that with the size that it had.
 
 The cushion is not made *due*. What is due goes before other sites' fetches and is sent however short the CPU or the network is, and a rush would then hold up those who are about to stall.
 
@@ -42,8 +44,11 @@ Each viewer gets 6 s more of base layer at its start and after a seek, which is 
 
 The aligned show's mean falls from 37.55 to 37.53 dB. Its first seven seconds lose 1.2 to 2.0 dB, and from the 15th to the 30th none loses more than 0.1. Two rivals' means over 20 s fell just below their floors in `RivalsTest`, which were lowered by 0.1 and 0.2 dB.
 
-A site that is short of CPU or disk takes longer to fill its buffers. With no origin and a disk of 750 reads a second, sharp tiles came back about 3 s later. The two tests of such sites now score the time after the filling, with the same limits.
+A real full site of 2,000 viewers for 30 s scored 35.91 to 35.95 dB, against 36.23 to 36.24 on 0.6.0, in three runs each.
 
-A player of 0.6.0 asks for 10 segments, and is served as before. A fall in the first seconds [can still stall](slow-link-starts-late.md#on-a-link-that-falls-soon-after-the-start).
+## Why it was undone
 
-**Tests.** `aLinkThatFallsForTenSecondsCostsNoStall` and `norDoesOneThatAlmostStopsInMidPlay`, in `FadingLinkTest`.
+A site that is short of CPU or disk takes longer to fill its buffers, and sells little meanwhile. Two tests of such sites passed only once they scored a later time, which eases them.
+The first whole run of the tests with it then failed four more. In one, a site with a hung disk gave 31.1 dB where 33 are demanded.
+
+A next attempt should fill cushions only while the link is what limits a site, and keep those tests as they are.
