@@ -93,4 +93,10 @@ Fixes for restores had been made case by case, and each left a smaller one. `Log
 
 The first version was too gentle. With its retries left out, release 0.6.0 passed all of 20 seeds, because backups were rare and few revocations came soon after a restore. Now one follows each restore, and the members often start first. Release 0.6.0 then fails 19 of 24 seeds: 14 by a revocation that ends nothing, and 5 by a dropped change. With the retries it failed all five that were tried.
 
-It does not model `retire-tickets`, or a backup that is put back after a `rebuild --from` gave it up.
+A second set of seeds sells one advance ticket with each key, and asks after every step whether a key could be retired. It fails at its first seed if members note no unsure start. Neither set puts back a backup that a `rebuild --from` gave up.
+
+## Restores on real processes
+
+Two stories put back both files and disk images. `restores` leaves one site with all changes, and `lost-sales` rolls every node back and then revokes. Each ran once on two cores for each release, and this one held both. Release 0.6.0 admitted a revoked ticket after three of the four restores of `lost-sales`, and in `restores` no order explained the answers to 20 of 53 viewers.
+
+After an image, the site with the changes stays up. If it were down, the members would go on without it, since they take an image for a reboot. To wait for it would stop sales after every power cut that leaves a site dead.
