@@ -10,4 +10,4 @@
 
 **Cost.** If the silent machine is alive, the base layers of both can exceed the lower link. Grants never do.
 
-**Test.** `LinkLeaseTest.besideADeadMachineALoweredLinkStillCarriesTheBaseLayers`.
+**Test.** `LinkLeaseTest.besideADeadMachineALoweredLinkStillCarriesTheBaseLayers`. A second reader found that the random faults judged grants only by the highest link of any file, and added `LinkLeaseChaosTest.grantsFitALinkThatWasLoweredBesideASilentMachine`, which passed 1,000 seeds.

@@ -6,6 +6,7 @@ import static com.lumendome.edge.site.lease.LinkRig.file;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.seats.SeatMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
@@ -63,6 +64,39 @@ class LinkLeaseChaosTest {
               play(rig, file, id -> anyFileWith(id, rig.random));
               assertThat(rig.leasedPeak()).as("seed %d", seed).isLessThanOrEqualTo(LINK);
               assertRecovered(rig, file, seed);
+            });
+  }
+
+  /** One machine stays cut off on the old file, with a floor that may exceed the new link. */
+  @Test
+  void grantsFitALinkThatWasLoweredBesideASilentMachine() {
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .forEach(
+            seed -> {
+              LinkRig rig = new LinkRig(seed);
+              int count = rig.random.nextInt(2, 6);
+              LinkTerms lowered =
+                  firstMachines(count, Math.rint(LINK * rig.random.nextDouble(0.1, 0.8)));
+              String silent = IDS.get(rig.random.nextInt(count));
+              List<String> others = lowered.machines().without(silent);
+              Runnable keepSilent =
+                  () -> List.of(others, REGISTRARS).forEach(it -> rig.cutOff(silent, it));
+              rig.start(firstMachines(count, LINK));
+              rig.run(5);
+              keepSilent.run();
+              rig.run(rig.random.nextDouble(2));
+              others.forEach(id -> rig.edit(lowered, id));
+              rig.run(SeatMap.MAX_LEASE_US / 1e6);
+              rig.forgetPeaks();
+
+              for (int step = 0; step < 60; step++) {
+                rig.run(rig.random.nextDouble(0.8));
+                harm(rig, others, _ -> lowered);
+                keepSilent.run();
+              }
+
+              assertThat(rig.leasedPeak()).as("seed %d", seed).isLessThanOrEqualTo(lowered.link());
             });
   }
 

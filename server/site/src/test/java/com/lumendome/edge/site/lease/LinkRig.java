@@ -151,6 +151,15 @@ final class LinkRig {
     return peak(leasedSteps);
   }
 
+  /** From now on, the peaks are those of later times. */
+  void forgetPeaks() {
+    for (TreeMap<Long, Double> steps : List.of(sliceSteps, leasedSteps)) {
+      double level = steps.headMap(nowUs).values().stream().mapToDouble(it -> it).sum();
+      steps.headMap(nowUs).clear();
+      steps.merge(nowUs, level, Double::sum);
+    }
+  }
+
   private static double peak(Map<Long, Double> steps) {
     double sum = 0;
     double peak = 0;
