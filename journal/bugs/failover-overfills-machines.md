@@ -10,10 +10,10 @@
 
 **Rejected.** To ask the keeper for each place would put a round trip into every join, and a machine that is cut off could admit nobody.
 
-**A failed attempt.** Applied strictly to `capacity`, that rule refused the last of 80 viewers who came at an ordinary pace. Its player then shunned that machine in a failover, and left the site. So the count has a twentieth of leeway, and the base layers have none.
+**A failed attempt.** Applied strictly to `capacity`, that rule refused the last of 80 viewers who came at an ordinary pace. Its player then shunned that machine in a failover, and left the site. So the count has a twentieth of leeway, and the base layers have none. [A short wait](rush-passes-capacity.md) later replaced the leeway.
 
 **Cost.** If a rush comes to one machine alone and is larger than that machine's part of the free room, the rest are refused there and try its siblings.
 
 **A second.** At first each machine could still give the last place away. The site then held 36, and its own stalled for 22 s. Now a machine also leaves one place for each sibling with a lower id, which makes the sum exact: 34, with no stall, in one run.
 
-**Tests.** `SiblingsViewersTest.inARushOneMachineOfTwoTakesHalfOfTheRoom`, `aMachineLeavesAPlaceForEachSiblingBeforeIt` and `LinkLeaseTest.aMachineKeepsItsBaseLayersHoweverLowItsPrice`.
+**Tests.** `SiblingsViewersTest.inARushOfLastResortsOneMachineOfTwoTakesHalfOfTheRoom`, `aMachineLeavesAPlaceForEachSiblingBeforeIt` and `LinkLeaseTest.aMachineKeepsItsBaseLayersHoweverLowItsPrice`.

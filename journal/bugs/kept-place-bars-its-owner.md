@@ -8,6 +8,6 @@
 
 **Fix.** Only a site of one machine keeps the place of a viewer who falls silent.
 
-**Cost.** At a full site of several machines, a dropout of over 4 s can still lose a viewer its place, as in 0.6.0. To mend both, the reports would have to say whose places are kept.
+**Cost.** At a full site of several machines, a dropout of over 4 s can still lose a viewer its place, as in 0.6.0. To mend both, the reports would have to say whose places are kept, as [they now do](places-known-only-by-number.md).
 
-**Test.** `SiblingsViewersTest.aSilentViewersPlaceIsFreeForItAtTheSibling`.
+**Test.** `SiblingsViewersTest.aSilentViewersPlaceIsFreeForItAtASiblingThatKnowsNoNames`.

@@ -12,4 +12,6 @@
 
 **Cost.** For 12 s after a machine's crash they are, so a nearly full site sends newcomers to its neighbors.
 
-**Tests.** `WaitingViewersTest.thePlacesOfASiblingThatHasJustFallenSilentGoToNobodyInLine` and `LinkLeaseTest.aSilentMachinesViewersCountUntilTheyHaveHadTimeToLeave`.
+[Places by name](places-known-only-by-number.md) have since replaced that count, and its cost.
+
+**Test.** `WaitingViewersTest.thePlacesOfASilentSiblingGoToNobodyInLineForAMinute`.

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,6 +60,130 @@ class WholeSiteStoriesTest {
     assertThat(viewers).containsOnlyKeys("tromso");
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 0", "3, 0.002", "4, 0.01", "4, 0.03", "8, 0.005", "16, 0.001"})
+  void aRushAtAllMachinesFillsTheSiteToItsCapacityAndNoFurther(int edges, double gapS)
+      throws IOException {
+    // The last 40 come slowly, and take the places that two machines gave up at once.
+    Simulation.Checked result =
+        check(
+            scenario(besideBergen(edges), names(140), n -> n < 100 ? 4 + n * gapS : n * 0.08, 14));
+
+    assertThat(welcomedByOslo(13)).isEqualTo(80);
+    assertThat(result.verdict().proven()).as(result.verdict().summary()).isTrue();
+  }
+
+  /** Its link carries 25 base layers, and five more viewers wait. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2 | do: isolate, target: oslo, for_s: 5, from: viewers
+          3 | do: isolate, target: oslo, for_s: 6, from: viewers
+          2 | do: isolate, target: oslo-2, for_s: 14, from: viewers
+          3 | do: isolate, target: oslo-1, for_s: 14, from: viewers
+          2 | do: isolate, target: oslo-1, for_s: 18, from: cluster
+          3 | do: isolate, target: oslo-3, for_s: 18, from: cluster
+          4 | do: isolate, target: oslo-2, for_s: 18, from: all
+          3 | do: pause, target: oslo-1, for_s: 14
+          2 | do: crash, target: oslo-2}, {at_s: 23, do: restart, target: oslo-2
+          3 | do: crash, target: oslo-1}, {at_s: 36, do: restart, target: oslo-1
+          3 | do: restart, target: oslo-1
+          3 | do: restart, target: oslo-2, graceful: true
+          """)
+  void noFaultOfAFullSiteGivesAPlaceToOneWhoWaits(int edges, String fault) throws IOException {
+    check(scenario(fullSite(edges, fault), names(30), n -> 4 + n * 0.3, 50));
+
+    List<String> before = playingAt(20);
+    assertThat(before).hasSize(25);
+    assertThat(playingAt(50)).hasSameElementsAs(before);
+  }
+
+  /** Two more fit the link, in the reserve. */
+  @ParameterizedTest
+  @CsvSource({"2, oslo-1", "3, oslo-3"})
+  void aCutThatOutlastsTheMachinesLastWordsOverfillsNoLink(int edges, String machine)
+      throws IOException {
+    String fault = "do: isolate, for_s: 70, from: cluster, target: " + machine;
+    check(scenario(fullSite(edges, fault), names(35), n -> 4 + n * 0.3, 100));
+
+    assertThat(playingAt(100)).containsAll(playingAt(20)).hasSizeBetween(25, 27);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, oslo-1", "2, oslo-2", "3, oslo-3", "4, oslo-1"})
+  void theViewersOfAFullSiteTakeTheirPlacesAlongToASibling(int edges, String machine)
+      throws IOException {
+    String fault = "do: isolate, for_s: 14, from: viewers, target: " + machine;
+    Simulation.Checked result =
+        check(scenario(fullSite(edges, fault), names(25), n -> 4 + n * 0.3, 36));
+
+    assertThat(result.verdict().proven()).as(result.verdict().summary()).isTrue();
+    assertThat(result.report().quality().stallS()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, oslo-1", "2, oslo-2", "3, oslo-3"})
+  void machinesThatAreLongPartedDoNotBothGiveTheFreePlacesAway(int edges, String machine)
+      throws IOException {
+    String fault =
+        "faults: [{at_s: 5, do: isolate, from: cluster, for_s: 18, target: %s}]".formatted(machine);
+
+    check(scenario(besideBergen(edges) + fault, names(120), n -> 3 + n * 0.15, 30));
+
+    assertThat(welcomedByOslo(29)).isEqualTo(80);
+  }
+
+  /** How many had their last welcome from there. */
+  private long welcomedByOslo(double beforeS) throws IOException {
+    return Story.linesByPlayer(folder.resolve("run"), "welcome").values().stream()
+        .map(lines -> lines.stream().filter(it -> it.atS() < beforeS).toList().getLast())
+        .filter(it -> it.fields().get(1).startsWith("oslo"))
+        .count();
+  }
+
+  private static String besideBergen(int edges) {
+    return """
+        steering: off
+        sites:
+          - {id: oslo, link_mbps: 400, neighbors: [bergen], edges: %d}
+          - {id: bergen, link_mbps: 400, neighbors: [oslo]}
+        """
+        .formatted(edges);
+  }
+
+  private static String fullSite(int edges, String fault) {
+    return """
+    sites: [{id: oslo, link_mbps: 40, edges: %d}]
+    faults: [{at_s: 20, %s}]
+    """
+        .formatted(edges, fault);
+  }
+
+  /** Those who began a segment in each of the three seconds before. */
+  private List<String> playingAt(double atS) throws IOException {
+    return Story.linesByPlayer(folder.resolve("run"), "play").entrySet().stream()
+        .filter(
+            player ->
+                player.getValue().stream()
+                        .filter(it -> it.atS() > atS - 3.1 && it.atS() <= atS)
+                        .count()
+                    >= 3)
+        .map(Map.Entry::getKey)
+        .sorted()
+        .toList();
+  }
+
+  private static List<String> names(int count) {
+    return IntStream.range(0, count).mapToObj(n -> "v" + n).toList();
+  }
+
+  private Simulation.Checked check(Scenario scenario) throws IOException {
+    return new Simulation(scenario, new SimulationSettings(new LumenPolicy(), 1, 1), ASSETS)
+        .check(folder.resolve("run"));
+  }
+
   private static int sumAt(String site, Map<String, Integer> viewers) {
     return viewers.entrySet().stream()
         .filter(it -> it.getKey().startsWith(site))
@@ -68,34 +193,33 @@ class WholeSiteStoriesTest {
 
   /** All have oslo's first machine as their home. Returns how many each machine has at the end. */
   private Map<String, Integer> play(String sites, int viewers, double gapS) throws IOException {
-    Scenario candidates =
-        scenario(sites, IntStream.range(0, 1_000).mapToObj(n -> "v" + n).toList(), 0);
+    Scenario candidates = scenario(sites, names(1_000), _ -> 2, 24);
     List<String> names =
         candidates.viewers().stream()
             .filter(it -> it.site().equals(candidates.sites().getFirst().id()))
             .map(Scenario.Viewer::id)
             .limit(viewers)
             .toList();
-    Simulation.Checked result =
-        new Simulation(
-                scenario(sites, names, gapS),
-                new SimulationSettings(new LumenPolicy(), 1, 1),
-                ASSETS)
-            .check(folder.resolve("run"));
+    Simulation.Checked result = check(scenario(sites, names, n -> 2 + n * gapS, 24));
     assertThat(result.verdict().proven()).as(result.verdict().summary()).isTrue();
     return result.report().steering().viewersAtEnd();
   }
 
-  private Scenario scenario(String sites, List<String> names, double gapS) throws IOException {
+  private Scenario scenario(
+      String sites, List<String> names, IntToDoubleFunction joinS, double endS) throws IOException {
+    int showS = (int) Math.max(60, endS);
     StringBuilder csv =
         new StringBuilder("viewer,site,show,join_s,start_s,watch_s,link_mbps,rtt_ms,trace\n");
     for (int n = 0; n < names.size(); n++) {
-      csv.append("%s,oslo,encore,%s,0,60,50,20,head.csv%n".formatted(names.get(n), 2 + n * gapS));
+      csv.append(
+          "%s,oslo,encore,%s,0,%d,50,20,head.csv%n"
+              .formatted(names.get(n), joinS.applyAsDouble(n), showS));
     }
     Files.writeString(folder.resolve("viewers.csv"), csv);
     Files.writeString(folder.resolve("head.csv"), "t_ms,yaw_deg,pitch_deg\n0,0,0\n60000,90,10\n");
     String head =
-        "name: t\nseed: 5\nduration_s: 24\nviewers: viewers.csv\nshows: [{id: encore, seconds: 60, seed: 3}]\n";
+        "name: t\nseed: 5\nduration_s: %s\nviewers: viewers.csv\nshows: [{id: encore, seconds: %d, seed: 3}]\n"
+            .formatted(endS, showS);
     return ScenarioReader.read(Files.writeString(folder.resolve("scenario.yaml"), head + sites));
   }
 }

@@ -5,7 +5,6 @@ import static com.lumendome.edge.site.link.LinkShare.MAX_BASE_SHARE;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
-import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
@@ -23,6 +22,7 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.ArrayList;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +61,9 @@ final class Admission {
   /** So a few of their places may stay booked until the next review. */
   private static final int UNCOUNTED_ONE_IN = 200;
 
+  /** By then a machine has the reports that its siblings sent after it admitted a viewer. */
+  private static final long CONTEST_US = 2 * LinkBudget.TICK_US;
+
   private final String self;
   private final Roster roster;
   private final NeighborWatch watch;
@@ -77,10 +80,14 @@ final class Admission {
   /** A site's machines admit against its one capacity, so the others' viewers count here too. */
   private int elsewhere;
 
-  /** Kept for the viewers of siblings that have just fallen silent. A failover may use it. */
-  private UnheardDemand unheard = UnheardDemand.NONE;
+  private SiblingPlaces.Count atSiblings = SiblingPlaces.Count.NONE;
 
+  /** It has no lease, so a silent sibling may have one, and be giving all the free room away. */
+  private boolean parted;
+
+  /** The part of {@link #maxBaseRate} that silent siblings may be using. A failover may take it. */
   private double unheardBaseRate;
+
   private int machines;
 
   private int residents;
@@ -127,11 +134,11 @@ final class Admission {
     this.roster = roster;
     this.watch = watch;
     usualBaseRate = BaseRates.nominal(config.usualShow());
-    resize(LinkShare.whole(config.wireBytesPerSecond(), config.capacity()));
+    resize(LinkShare.whole(config.wireBytesPerSecond(), config.capacity()), atSiblings);
   }
 
   /** Call it at each tick. */
-  void resize(LinkShare share) {
+  void resize(LinkShare share, SiblingPlaces.Count places) {
     growth.tick(roster.size() - guests, baseRate);
     double link = share.link() * LinkBudget.PAYLOAD_SHARE;
     capacity = share.capacity();
@@ -139,15 +146,20 @@ final class Admission {
     elsewhere = share.elsewhere().viewers();
     reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
     maxBaseRate = link * MAX_BASE_SHARE - share.elsewhere().baseBytesPerSecond();
-    unheard = share.unheard();
-    double withinFloors = unheard.floors() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE;
-    unheardBaseRate = Math.max(0, unheard.baseBytesPerSecond() - withinFloors);
+    atSiblings = places;
+    parted = !share.leased() && !share.silentFloors().isEmpty();
+    double beyondSlice = maxBaseRate - share.slice() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE;
+    unheardBaseRate = Math.max(places.beyondFloors(), parted ? beyondSlice : 0);
     double spare = link / usualBaseRate - capacity;
     maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE / machines));
   }
 
-  /** Viewers who are about to leave for its siblings must not take up their own room there. */
-  LinkDemand demandAt(double price, boolean losingThem, DoubleSummaryStatistics keptRates) {
+  /**
+   * Viewers who are about to leave for a sibling of 0.6.0 must not take up their own room there.
+   */
+  LinkDemand demandAt(double price, boolean losingThem, Stream<Session> keptFor) {
+    DoubleSummaryStatistics keptRates =
+        keptFor.mapToDouble(it -> it.place().baseBytesPerSecond).summaryStatistics();
     return new LinkDemand(
         losingThem ? 0 : Math.max(0, roster.size() - guests) + (int) keptRates.getCount(),
         Math.max(0, baseRate) + keptRates.getSum(),
@@ -170,18 +182,36 @@ final class Admission {
   }
 
   /**
-   * The machines deal the free room out in turn, by their ids, so together they take no more than
-   * there is, even before they hear of each other's viewers.
+   * Gives a viewer the place that the site holds for it, on its old ground. It needs no vacancy,
+   * but only room beside the base layers in use, which a failover or a silent machine may have
+   * taken.
    */
-  boolean siblingsMayHaveTakenRoomOf(String viewer, double rate) {
-    // Where there is no room, a failover makes its own.
-    if (machines == 1 || !fits(rate)) {
+  boolean readmit(AdmissionState held) {
+    double rate = held.baseBytesPerSecond;
+    double theirs = Math.min(siblingsTurns(rate), atSiblings.unheard().baseRate());
+    if (isOverworked() || !fits(rate + theirs - atSiblings.idle().baseRate())) {
       return false;
     }
-    double theirs =
-        (machines - 1) * growth.ofBaseRate(baseRate) + watch.siblingsBefore(self) * rate;
-    return !fits(rate + theirs)
-        && !(watch.comesFromSibling(viewer) && fits(unheard.baseBytesPerSecond()));
+    book(held);
+    return true;
+  }
+
+  /** Where there is no room, a failover makes its own. */
+  boolean siblingsMayHaveTakenRoom(double rate) {
+    return fits(rate) && !fits(rate + siblingsTurns(rate));
+  }
+
+  private double siblingsTurns(double rate) {
+    return siblingsTurns(growth.ofBaseRate(baseRate), rate);
+  }
+
+  /**
+   * What the siblings may have taken before this machine's next turn. The machines deal the free
+   * room out by their ids, so together they take no more than there is, even before they hear of
+   * each other's viewers.
+   */
+  private double siblingsTurns(double ownGrowth, double each) {
+    return machines == 1 ? 0 : (machines - 1) * ownGrowth + watch.siblingsBefore(self) * each;
   }
 
   /** Whether it takes nobody for now, however many places it has. */
@@ -204,20 +234,18 @@ final class Admission {
   }
 
   private long mostUnconfirmed() {
-    return Math.max(maxUnconfirmed, watch.unprovenCapacity());
+    return Math.max(maxUnconfirmed, watch.unprovenCapacity() - atSiblings.unconfirmed());
   }
 
   private @Nullable AdmissionState place(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
-    int rivals = (machines - 1) * growth.ofViewers(roster.size() - guests);
-    // Two who come close together are no rush, and must not be refused the last places.
-    int leeway = reserve / 4;
-    // A viewer that moves within the site is counted already, and for a moment twice.
-    boolean hasPlace =
-        hasVacancies(1 + (need == Need.NEWCOMER ? Math.max(0, rivals - leeway) : 0), rate)
-            || (others() <= capacity + leeway && watch.comesFromSibling(viewer) && fits(rate));
-    if (!draining && hasPlace) {
-      return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
+    if (!draining && hasVacancies(1, rate) && !(parted && need == Need.NEWCOMER)) {
+      AdmissionState place = new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs);
+      if (need == Need.NEWCOMER
+          && ownRoom() <= siblingsTurns(growth.ofViewers(roster.size() - guests), 1)) {
+        place.contestUntil(nowUs + CONTEST_US);
+      }
+      return book(place);
     }
     if (need == Need.NEWCOMER
         || (draining && (need == Need.DISPLACED || watch.servedByDrainingSite(viewer)))) {
@@ -263,15 +291,19 @@ final class Admission {
 
   /** How many more newcomers fit. Guests count against none of the site's limits. */
   int ownRoom() {
-    return capacity - others() - unheard.viewers();
+    return capacity - others() - atSiblings.unheard().viewers();
   }
 
-  /** Books a better figure for a viewer that has no stream yet. False if that does not fit. */
-  boolean rebook(AdmissionState place, double rate) {
+  /**
+   * Call it before a welcome, with a better figure for the base layer. False if that does not fit,
+   * or a sibling has given the place away.
+   */
+  boolean confirm(AdmissionState place, double rate) {
     double more = rate - place.baseBytesPerSecond;
-    if (more > 0 && !fits(more)) {
+    if ((more > 0 && !fits(more)) || (!place.isFirm() && ownRoom() < 0)) {
       return false;
     }
+    place.makeFirm();
     baseRate += more;
     place.baseBytesPerSecond = rate;
     return true;
@@ -319,12 +351,14 @@ final class Admission {
     if (cpu.full()) {
       return 0;
     }
-    int byCount = capacity + reserve - elsewhere - residents - displaced;
-    return (int) Math.min(byCount, Math.floor((maxBaseRate - baseRate) / usualBaseRate));
+    int byCount =
+        capacity + reserve - elsewhere - residents - displaced + atSiblings.idle().viewers();
+    double free = maxBaseRate - baseRate + atSiblings.idle().baseRate();
+    return (int) Math.min(byCount, Math.floor(free / usualBaseRate));
   }
 
   boolean overloaded() {
-    return others() > capacity + reserve;
+    return others() - atSiblings.idle().viewers() > capacity + reserve;
   }
 
   Offer offer() {

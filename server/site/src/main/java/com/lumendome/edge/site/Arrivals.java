@@ -30,6 +30,7 @@ final class Arrivals {
   private final Roster roster;
   private final Admission admission;
   private final WaitingLine line;
+  private final SiblingPlaces siblings;
   private final BaseRates baseRates;
   private final Steering steering;
   private final Standbys standbys;
@@ -43,6 +44,7 @@ final class Arrivals {
       Roster roster,
       Admission admission,
       WaitingLine line,
+      SiblingPlaces siblings,
       BaseRates baseRates,
       Steering steering,
       Standbys standbys,
@@ -53,6 +55,7 @@ final class Arrivals {
     this.roster = roster;
     this.admission = admission;
     this.line = line;
+    this.siblings = siblings;
     this.baseRates = baseRates;
     this.steering = steering;
     this.standbys = standbys;
@@ -83,9 +86,11 @@ final class Arrivals {
   /** Call it at each tick, until the show is here and the session has its stream. */
   void welcome(Session session, long nowUs) {
     TileSource.Show show = ports.library().show(session.show);
-    if (show != null && !admission.rebook(session.place(), baseRates.of(session.show))) {
-      refuse(session, nowUs);
-    } else if (show != null) {
+    if (show != null && !session.place().isContested(nowUs)) {
+      if (!admission.confirm(session.place(), baseRates.of(session.show))) {
+        refuse(session, nowUs);
+        return;
+      }
       session.outbox.sendNow(
           new Welcome(config.id(), config.incarnation(), show.catalog().manifest()));
       roster.startStream(session, show, nowUs);
@@ -115,21 +120,27 @@ final class Arrivals {
 
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
-    AdmissionState kept = draining ? null : line.placeKeptFor(session.viewer, nowUs);
-    AdmissionState place = kept == null ? null : readmit(kept, rate);
+    AdmissionState held = draining ? null : placeHeldFor(session, rate, nowUs);
+    AdmissionState place = held != null && admission.readmit(held) ? held : null;
     boolean promised = session.hello.can(Ability.INVITED);
     if (place == null
         && line.letsPass(session.viewer, rate, nowUs)
-        && (promised || !admission.siblingsMayHaveTakenRoomOf(session.viewer, rate))) {
+        && (promised || !admission.siblingsMayHaveTakenRoom(rate))) {
       place =
-          session.hello.can(Ability.INVITED)
+          promised
               ? admitInvited(session, rate, draining, nowUs)
               : admission.admit(session, session.hello.need(), rate, draining, nowUs);
     }
     if (place == null) {
       refuse(session, nowUs);
       // To call all whom a want of CPU has kept out would bring that back at once.
-      if (session.hello.need() == Need.LAST_RESORT && !draining && !admission.isOverworked()) {
+      if (draining || admission.isOverworked()) {
+        return;
+      }
+      if (held != null) {
+        session.admit(held);
+        line.keep(session, nowUs);
+      } else if (session.hello.need() == Need.LAST_RESORT) {
         line.join(session, rate, nowUs);
       }
     } else {
@@ -140,10 +151,16 @@ final class Arrivals {
     }
   }
 
-  /** Hands a kept place back on its old ground. Null if a failover has filled the link since. */
-  private @Nullable AdmissionState readmit(AdmissionState kept, double rate) {
-    kept.baseBytesPerSecond = 0; // Nothing is booked for a place that is empty.
-    return !admission.isOverworked() && admission.rebook(kept, rate) ? kept : null;
+  /** At any machine of the site. One that steering moves has its place by that. */
+  private @Nullable AdmissionState placeHeldFor(Session session, double rate, long nowUs) {
+    AdmissionState kept = line.placeKeptFor(session.viewer, nowUs);
+    if (kept != null) {
+      kept.baseBytesPerSecond = rate;
+      return kept;
+    }
+    return session.hello.can(Ability.INVITED)
+        ? null
+        : siblings.heldFor(session.viewer, rate, nowUs);
   }
 
   private @Nullable AdmissionState admitInvited(

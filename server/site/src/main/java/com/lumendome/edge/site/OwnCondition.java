@@ -13,7 +13,7 @@ import java.util.List;
 /** Writes a site's {@link SiteReport} from what it hears of its viewers. */
 final class OwnCondition {
   /** Even a paused player bids twice a second. */
-  private static final long UNHEARD_US = 600_000;
+  static final long UNHEARD_US = 600_000;
 
   /** A site that has lost all its viewers cannot see its link come back until another one does. */
   private static final long UNHEARD_FOR_US = 60_000_000;

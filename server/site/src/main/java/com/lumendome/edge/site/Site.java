@@ -97,6 +97,7 @@ public final class Site implements PeerMachine {
   private final Shards shards;
   private final BaseSchedule base;
   private final NeighborWatch watch;
+  private final SiblingPlaces places;
   private final Paces paces;
   private final Standbys standbys;
   private final Steering steering;
@@ -142,6 +143,7 @@ public final class Site implements PeerMachine {
     traces = new TraceDesk(relay);
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
     watch = new NeighborWatch(ports.peers(), nowUs);
+    places = new SiblingPlaces(ports.peers(), watch);
     siteLists = new SiteLists(config.id(), config.neighbors(), watch);
     condition = new OwnCondition(roster, ports.runner());
     admission = new Admission(config, roster, watch, capacity, cpu, ports.runner());
@@ -172,11 +174,11 @@ public final class Site implements PeerMachine {
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
     claims = new ClaimExchange(seats, ports.peers(), this::nearbySites, steering::otherSites);
-    line = new WaitingLine(admission, watch, roster);
+    line = new WaitingLine(admission, watch, roster, places);
     arrivals =
         new Arrivals(
-            config, ports, roster, admission, line, baseRates, steering, standbys, siteLists,
-            paces);
+            config, ports, roster, admission, line, places, baseRates, steering, standbys,
+            siteLists, paces);
   }
 
   private Shard newShard(Allocator allocator) {
@@ -285,6 +287,7 @@ public final class Site implements PeerMachine {
   /** Says which of the neighbors are machines of this same site. Viewers turn to them first. */
   public void siblings(List<String> ids) {
     siteLists.changeSiblings(ids);
+    places.changeSiblings(ids);
     siblings = ids;
   }
 
@@ -401,6 +404,8 @@ public final class Site implements PeerMachine {
       steering.receive(from, message, nowUs);
     } else if (NeighborWatch.handles(message)) {
       watch.receive(from, message);
+    } else if (PlaceList.handles(message)) {
+      places.receive(from, message, nowUs);
     } else {
       claims.receive(from, message, nowUs);
     }
@@ -427,14 +432,14 @@ public final class Site implements PeerMachine {
     LinkDemand demand =
         admission.demandAt(
             ports.allocator().price(),
-            draining || condition.isUnheard(nowUs),
-            line.keptRates(nowUs));
+            (draining || condition.isUnheard(nowUs)) && !places.allGoByName(),
+            line.keptFor());
     share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
     budget.fill(share);
     unleasedTicks = share.leased() || !reachesRegistrars ? 0 : unleasedTicks + 1;
     budget.giveUpOnLease(lacksLease());
     capacity.resize(budget.bytesPerSecond());
-    admission.resize(share);
+    admission.resize(share, places.count(share));
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
     cpu.hasViewers(roster.size() > 0);
@@ -503,6 +508,9 @@ public final class Site implements PeerMachine {
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     line.tick(nowUs);
+    if (places.isDue(nowUs)) {
+      places.tell(Stream.concat(roster.sessions().stream(), line.keptFor()), nowUs);
+    }
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
@@ -600,8 +608,8 @@ public final class Site implements PeerMachine {
   }
 
   private void review(Session session, long nowUs) {
-    // A silent viewer may be asking a sibling, which would take the kept place for another's.
-    if (share.machines() == 1 && Roster.hasFallenSilent(session, nowUs)) {
+    // A sibling of 0.6.0 would take the kept place for another's, and refuse its viewer.
+    if (Roster.hasFallenSilent(session, nowUs) && places.allGoByName()) {
       line.keepPlaceOf(session, nowUs);
     }
     roster.review(session, nowUs);

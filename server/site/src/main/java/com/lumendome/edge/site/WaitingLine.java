@@ -8,11 +8,11 @@ import com.lumendome.edge.site.session.Session;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.YourTurn;
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +41,7 @@ final class WaitingLine {
   private final Admission admission;
   private final NeighborWatch watch;
   private final Roster roster;
+  private final SiblingPlaces siblings;
 
   /** By viewer, the longest waiting first. */
   private final SequencedMap<String, Waiter> line = new LinkedHashMap<>();
@@ -58,7 +59,7 @@ final class WaitingLine {
     final long askedAtUs;
     long calledAtUs = NOT_CALLED;
 
-    /** It was not refused, but had a place until its connection ended. */
+    /** It had a place in the site, until its connection or its machine failed. */
     boolean hadPlace;
 
     Waiter(Session refused, double baseRate, long askedAtUs) {
@@ -68,7 +69,7 @@ final class WaitingLine {
     }
 
     boolean isGone(long nowUs) {
-      if (hadPlace) {
+      if (hadPlace && !refused.inUse().open()) {
         return nowUs - askedAtUs > RELOAD_US;
       }
       return nowUs - KEPT_US > calledAtUs
@@ -76,7 +77,8 @@ final class WaitingLine {
     }
   }
 
-  WaitingLine(Admission admission, NeighborWatch watch, Roster roster) {
+  WaitingLine(Admission admission, NeighborWatch watch, Roster roster, SiblingPlaces siblings) {
+    this.siblings = siblings;
     this.roster = roster;
     this.admission = admission;
     this.watch = watch;
@@ -96,11 +98,16 @@ final class WaitingLine {
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)
         && !hasStoppedWatching(session)) {
-      Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
-      waiter.hadPlace = true;
-      line.putFirst(session.viewer, waiter);
-      kept.add(waiter);
+      keep(session, nowUs);
     }
+  }
+
+  /** Puts a viewer that has a place, and cannot use it now, ahead of all who have none. */
+  void keep(Session session, long nowUs) {
+    Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
+    waiter.hadPlace = true;
+    line.putFirst(session.viewer, waiter);
+    kept.add(waiter);
   }
 
   /** After a failover, the site holds more viewers than it would admit. */
@@ -108,10 +115,19 @@ final class WaitingLine {
     return !admission.isOverworked() && !admission.hasPlaces(0, 0);
   }
 
-  /** The base rates of the kept places, which the site's other machines must not give away. */
-  DoubleSummaryStatistics keptRates(long nowUs) {
-    kept.removeIf(it -> it.isGone(nowUs) || !it.equals(line.get(it.refused.viewer)));
-    return kept.stream().mapToDouble(it -> it.baseRate).summaryStatistics();
+  /**
+   * The ended sessions whose places this machine holds, and its siblings must not give away. Those
+   * that a silent sibling still holds are counted there.
+   */
+  Stream<Session> keptFor() {
+    return kept.stream()
+        .filter(this::isInLine)
+        .map(it -> it.refused)
+        .filter(it -> !siblings.isAtSilentSibling(it.viewer.hashCode()));
+  }
+
+  private boolean isInLine(Waiter waiter) {
+    return waiter.equals(line.get(waiter.refused.viewer));
   }
 
   /** A player that has reached the end, or is leaving, stands still and bids for nothing. */
@@ -143,6 +159,12 @@ final class WaitingLine {
   }
 
   void tick(long nowUs) {
+    for (Waiter waiter : kept) {
+      if (waiter.isGone(nowUs) || siblings.bidsAtSibling(waiter.refused.viewer.hashCode())) {
+        line.remove(waiter.refused.viewer, waiter);
+      }
+    }
+    kept.removeIf(waiter -> !isInLine(waiter));
     call(nowUs);
     if (nowUs >= sweepAtUs) {
       sweepAtUs = nowUs + SWEEP_EVERY_US;
@@ -161,7 +183,7 @@ final class WaitingLine {
       Waiter next = waiters.next();
       double rate = calledBaseRate + next.baseRate;
       if (!admission.hasPlaces(called + 1, rate)
-          || (!next.hadPlace && admission.siblingsMayHaveTakenRoomOf(next.refused.viewer, rate))) {
+          || (!next.hadPlace && admission.siblingsMayHaveTakenRoom(rate))) {
         return;
       }
       if (next.isGone(nowUs) || watch.servedByWellSite(next.refused.viewer)) {

@@ -3,9 +3,16 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.edge.site.PlaceList.Use;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.UnheardDemand;
+import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
@@ -13,6 +20,7 @@ import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.protocol.SiteMessage.Welcome;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -23,7 +31,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 class SiblingsViewersTest {
   private final SiteRig rig = new SiteRig(new Auction());
@@ -47,10 +54,24 @@ class SiblingsViewersTest {
     assertThat(rig.site.viewers()).isEqualTo(3 + placesLeft);
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"NEWCOMER", "LAST_RESORT"})
-  void inARushOneMachineOfTwoTakesHalfOfTheRoom(Hello.Need need) {
-    rig.shareLink(UnheardDemand.NONE);
+  @Test
+  void inARushAMachineWelcomesOnlyItsPartUntilItHasHeardWhatTheOtherTook() {
+    rig.shareLink();
+    rig.run(12_000);
+    List<SiteRig.Viewer> rush = rig.join(100);
+    rig.run(25);
+    assertThat(rush).filteredOn(it -> !it.got(Welcome.class).isEmpty()).hasSize(5);
+
+    rig.shareLink(new LinkDemand(3, 3 * SiteRig.BASE_RATE, 0), Map.of());
+    rig.run(25);
+    assertThat(rush).filteredOn(it -> !it.got(Welcome.class).isEmpty()).hasSize(7);
+    assertThat(rig.site.viewers()).isEqualTo(7);
+  }
+
+  @Test
+  void inARushOfLastResortsOneMachineOfTwoTakesHalfOfTheRoom() {
+    Hello.Need need = Hello.Need.LAST_RESORT;
+    rig.shareLink();
     rig.run(12_000);
     IntStream.range(0, 100).forEach(n -> rig.join("v" + n, need));
     int atOnce = rig.site.viewers();
@@ -88,7 +109,7 @@ class SiblingsViewersTest {
     machine.site.neighbors(
         Stream.of(siblings).collect(Collectors.toMap(id -> id, id -> "ws://" + id)));
     machine.site.siblings(List.of(siblings));
-    machine.shareLink(UnheardDemand.NONE);
+    machine.shareLink();
     machine.run(12_000);
     for (int n = 0; n < 100; n++) {
       byte[] own = machine.toNeighbors.stream().filter(NeighborWatch::handles).toList().getLast();
@@ -100,14 +121,84 @@ class SiblingsViewersTest {
   }
 
   @Test
-  void aSilentViewersPlaceIsFreeForItAtTheSibling() {
-    List<LinkDemand> told = rig.shareLink(UnheardDemand.NONE);
+  void aSiblingThatKnowsNamesHearsWhoseThePlaceIsUntilItsViewerBidsThere() {
+    rig.siblingHolds(Use.BIDDING);
+    List<LinkDemand> told = rig.shareLink();
+    SiteRig.Viewer ann = fillAfter("ann");
+    int full = told.getLast().viewers();
+
+    ann.bidding = false;
+    rig.run(4_500);
+    assertThat(told.getLast().viewers()).isEqualTo(full);
+    byte[] list = rig.toNeighbors.stream().filter(PlaceList::handles).toList().getLast();
+    assertThat(PlaceList.decode(list).places().filter(it -> it.use() == Use.IDLE))
+        .extracting(PlaceList.Place::viewer)
+        .containsExactly("ann".hashCode());
+
+    rig.siblingHolds(Use.BIDDING, "ann");
+    rig.run(50);
+    assertThat(told.getLast().viewers()).isEqualTo(full - 1);
+  }
+
+  /** A second copy of a base layer that is in use would overfill the link. */
+  @ParameterizedTest
+  @CsvSource({"IDLE, ann, 1", "IDLE, bob, 0", "ASKING, ann, 0", "BIDDING, ann, 0"})
+  void onAFullLinkOnlyItsOwnViewerTakesUpAnIdlePlace(Use use, String comer, int admitted) {
+    int most =
+        (int)
+            (SiteRig.WIRE_BYTES_PER_SECOND
+                * LinkBudget.PAYLOAD_SHARE
+                * LinkShare.MAX_BASE_SHARE
+                / SiteRig.BASE_RATE);
+    rig.shareLink(new LinkDemand(most, most * SiteRig.BASE_RATE, 0), Map.of());
+    rig.siblingHolds(use, "ann");
+    rig.run(25);
+
+    rig.join(comer, Hello.Need.LAST_RESORT);
+
+    assertThat(rig.site.viewers()).isEqualTo(admitted);
+  }
+
+  @Test
+  void theMachinesShareOneBoundOnViewersTakenOnTheirWord() {
+    rig.site.neighbors(Map.of("sibling", "ws://sibling", "s2", "ws://s2"));
+    rig.site.siblings(List.of("sibling"));
+    rig.shareLink(new LinkDemand(13, 13 * SiteRig.BASE_RATE, 0), Map.of());
+    PlaceList three =
+        PlaceList.of(
+            Stream.of(1, 2, 3)
+                .map(
+                    it ->
+                        new PlaceList.Place(
+                            it, Ground.UNCONFIRMED, Use.BIDDING, SiteRig.BASE_RATE)));
+    rig.site.receive("sibling", three.encode(), rig.nowUs);
+    byte[] roomForEight =
+        SiteReport.of(Condition.WELL, new Offer(Room.NEWCOMERS, 8, 8), List.of()).encode();
+
+    for (int n = 0; n < 20; n++) {
+      Stream.of("sibling", "s2").forEach(id -> rig.site.receive(id, roomForEight, rig.nowUs));
+      rig.run(125);
+      rig.join("v" + n, Hello.Need.LAST_RESORT);
+    }
+
+    assertThat(rig.site.viewers()).isEqualTo(8 - 3);
+  }
+
+  private SiteRig.Viewer fillAfter(String first) {
     rig.abilities = Set.of(Ability.HEDGE, Ability.QUEUE);
-    SiteRig.Viewer ann = rig.join("ann", Hello.Need.NEWCOMER);
+    SiteRig.Viewer viewer = rig.join(first, Hello.Need.NEWCOMER);
     for (int n = 0; n < 60; n++) {
       rig.run(125);
       rig.join("v" + rig.site.viewers(), Hello.Need.LAST_RESORT);
     }
+    return viewer;
+  }
+
+  @Test
+  void aSilentViewersPlaceIsFreeForItAtASiblingThatKnowsNoNames() {
+    rig.site.siblings(List.of("sibling"));
+    List<LinkDemand> told = rig.shareLink();
+    SiteRig.Viewer ann = fillAfter("ann");
     int full = told.getLast().viewers();
 
     ann.bidding = false;

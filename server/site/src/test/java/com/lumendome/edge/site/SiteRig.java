@@ -6,9 +6,9 @@ import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
-import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bitrates;
@@ -60,6 +60,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   long peerBytes;
 
   static final double WIRE_BYTES_PER_SECOND = 50e6 / 8;
+  static final double BASE_RATE = BaseRates.nominal(Bitrates.FULL_SIZE);
   static final int SEGMENTS = 600;
 
   private static final SegmentIndex INDEX =
@@ -357,15 +358,29 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   @Override
   public void expect(int segment, int tile, int level) {}
 
+  /** Hears whose places the machine "sibling" holds. */
+  void siblingHolds(PlaceList.Use use, String... names) {
+    site.siblings(List.of("sibling"));
+    PlaceList list =
+        PlaceList.of(
+            Arrays.stream(names)
+                .map(it -> new PlaceList.Place(it.hashCode(), Ground.RESIDENT, use, BASE_RATE)));
+    site.receive("sibling", list.encode(), nowUs);
+  }
+
   /** With an empty sibling. Returns what that is told. */
-  List<LinkDemand> shareLink(UnheardDemand unheard) {
+  List<LinkDemand> shareLink() {
+    return shareLink(LinkDemand.NONE, Map.of());
+  }
+
+  List<LinkDemand> shareLink(LinkDemand elsewhere, Map<String, Double> silentFloors) {
     List<LinkDemand> told = new ArrayList<>();
     LinkShare whole = site.linkShare();
     site.useLink(
         (_, _, demand, _) -> {
           told.add(demand);
           return new LinkShare(
-              whole.link(), true, whole.link(), whole.capacity(), 2, LinkDemand.NONE, unheard);
+              whole.link(), true, whole.link(), whole.capacity(), 2, elsewhere, silentFloors);
         });
     return told;
   }

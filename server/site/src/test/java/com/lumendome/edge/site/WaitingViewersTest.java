@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.UnheardDemand;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Ability;
@@ -21,6 +20,7 @@ import com.lumendome.protocol.SiteMessage.YourTurn;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -171,7 +171,7 @@ class WaitingViewersTest {
 
   @Test
   void theOtherMachinesOfAFullSiteHearOfAKeptPlaceAsTaken() {
-    List<LinkDemand> told = shareTheLink(UnheardDemand.NONE);
+    List<LinkDemand> told = shareTheLink();
     fill();
     LinkDemand full = told.getLast();
     rig.site.closed(playing.getLast().session);
@@ -185,18 +185,20 @@ class WaitingViewersTest {
   }
 
   @Test
-  void thePlacesOfASiblingThatHasJustFallenSilentGoToNobodyInLine() {
-    List<LinkDemand> told = shareTheLink(UnheardDemand.NONE);
+  void thePlacesOfASilentSiblingGoToNobodyInLineForAMinute() {
+    shareTheLink();
     fill();
-    shareTheLink(new UnheardDemand(1, told.getLast().baseBytesPerSecond() / playing.size(), 0));
-    Viewer first = ask("first");
+    rig.siblingHolds(PlaceList.Use.BIDDING, "ann");
+    rig.shareLink(LinkDemand.NONE, Map.of("sibling", 0.0));
+    rig.run(25);
     leave(playing.getLast());
-    rig.run(1_000);
+    rig.run(59_000);
+    Viewer first = ask("first");
+    rig.run(900);
     assertThat(first.got(YourTurn.class)).isEmpty();
     assertThat(isRefused(ask("second"))).isTrue();
 
-    shareTheLink(UnheardDemand.NONE);
-    rig.run(50);
+    rig.run(400);
     assertThat(first.got(YourTurn.class)).hasSize(1);
   }
 
@@ -243,9 +245,9 @@ class WaitingViewersTest {
     assertThat(playing).filteredOn(viewer -> viewer.closed).containsExactly(playing.getLast());
   }
 
-  private List<LinkDemand> shareTheLink(UnheardDemand unheard) {
+  private List<LinkDemand> shareTheLink() {
     joinGapMs = 125;
-    return rig.shareLink(unheard);
+    return rig.shareLink();
   }
 
   private void reachTheEnd(Viewer viewer) {

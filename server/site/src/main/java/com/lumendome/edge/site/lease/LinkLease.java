@@ -163,6 +163,8 @@ public final class LinkLease implements LinkSupply {
     seats.tick(nowUs);
     boolean leased = holder.mayGrant(untilUs);
     leasedAtUs = leased ? nowUs : leasedAtUs;
+    Map<String, Double> silentFloors = new TreeMap<>(floors);
+    silentFloors.keySet().retainAll(silent());
     return new LinkShare(
         Math.min(terms.link(), holder.rate(fromUs, untilUs)),
         leased,
@@ -173,7 +175,7 @@ public final class LinkLease implements LinkSupply {
             heard.values().stream().mapToInt(it -> it.demand().viewers()).sum(),
             heard.values().stream().mapToDouble(it -> it.demand().baseBytesPerSecond()).sum(),
             0),
-        siblings.unheard());
+        silentFloors);
   }
 
   private void presumeWholeLink(long nowUs) {

@@ -2,8 +2,6 @@ package com.lumendome.edge.site.lease;
 
 import com.lumendome.edge.site.lease.SliceMessage.Report;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.UnheardDemand;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -12,9 +10,6 @@ import java.util.function.ToDoubleFunction;
 final class Siblings {
   /** Twelve reports are missing. */
   static final long SILENT_US = 300_000;
-
-  /** A machine that is cut off asks its viewers to leave after 6 s, and by now they have. */
-  private static final long VIEWERS_GONE_US = 12_000_000;
 
   private record Heard(Report report, long atUs) {}
 
@@ -79,18 +74,6 @@ final class Siblings {
    */
   double link() {
     return lowest(terms.link(), Report::link);
-  }
-
-  UnheardDemand unheard() {
-    List<Report> reports =
-        last.values().stream()
-            .filter(it -> isSilent(it) && awakeUs - it.atUs < VIEWERS_GONE_US)
-            .map(Heard::report)
-            .toList();
-    return new UnheardDemand(
-        reports.stream().mapToInt(it -> it.demand().viewers()).sum(),
-        reports.stream().mapToDouble(it -> it.demand().baseBytesPerSecond()).sum(),
-        reports.stream().mapToDouble(it -> it.holding().floor()).sum());
   }
 
   /** The highest link that a silent machine may still go by, or 0. */

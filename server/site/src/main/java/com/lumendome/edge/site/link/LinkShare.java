@@ -1,5 +1,7 @@
 package com.lumendome.edge.site.link;
 
+import java.util.Map;
+
 /**
  * One machine's part in its site's link, for one tick. Rates are bytes a second on the wire.
  *
@@ -9,6 +11,7 @@ package com.lumendome.edge.site.link;
  * @param capacity how many viewers the whole site normally admits
  * @param machines how many are in touch, with this one
  * @param elsewhere the sum of the others' demand
+ * @param silentFloors what is set aside for each machine that is not in touch, by its id
  */
 public record LinkShare(
     double slice,
@@ -17,14 +20,14 @@ public record LinkShare(
     int capacity,
     int machines,
     LinkDemand elsewhere,
-    UnheardDemand unheard) {
+    Map<String, Double> silentFloors) {
   /** Even in overload a tenth of the link stays free, so that newcomers' buffers can fill. */
   public static final double MAX_BASE_SHARE = 0.9;
 
-  /** Where no machine has lately fallen silent. */
+  /** Where no machine is silent. */
   public LinkShare(
       double slice, boolean leased, double link, int capacity, int machines, LinkDemand elsewhere) {
-    this(slice, leased, link, capacity, machines, elsewhere, UnheardDemand.NONE);
+    this(slice, leased, link, capacity, machines, elsewhere, Map.of());
   }
 
   /** For a machine that has the link to itself. */

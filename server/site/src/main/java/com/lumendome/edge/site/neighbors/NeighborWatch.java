@@ -247,12 +247,7 @@ public final class NeighborWatch {
 
   /** The sites that have had this viewer lately. */
   public List<String> lateSitesOf(String viewer) {
-    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(viewer)));
-  }
-
-  /** Whether another machine of this same site has had the viewer lately. */
-  public boolean comesFromSibling(String viewer) {
-    return !siblings.isEmpty() && lateSitesOf(viewer).stream().anyMatch(siblings::contains);
+    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(viewer.hashCode())));
   }
 
   /** How many other machines of the site are well, and have a lower id than this. */
@@ -306,24 +301,33 @@ public final class NeighborWatch {
     for (String id : neighbors) {
       Watched site = watched(id);
       SiteReport report = site.latest();
-      unheard += report == null ? 0 : site.unheard(report);
+      unheard += report == null || siblings.contains(id) ? 0 : site.unheard(report);
     }
     return unheard;
   }
 
   public boolean servedByDrainingSite(String viewer) {
-    return isServed(viewer, Condition.DRAINING);
+    return isServed(viewer.hashCode(), Condition.DRAINING, List.of());
   }
 
   public boolean servedByWellSite(String viewer) {
-    return isServed(viewer, Condition.WELL);
+    return isServed(viewer.hashCode(), Condition.WELL, List.of());
   }
 
-  private boolean isServed(String viewer, Condition by) {
-    for (Watched site : sites.values()) {
-      SiteReport report = site.latest();
-      Roll roll = site.rolls.peekFirst();
-      if (report != null && report.condition == by && roll != null && roll.report.lists(viewer)) {
+  /** The same by the hash of its name, and without this site's own machines. */
+  public boolean servedByAnotherSite(int viewer) {
+    return isServed(viewer, Condition.WELL, siblings);
+  }
+
+  private boolean isServed(int viewer, Condition by, List<String> except) {
+    for (Map.Entry<String, Watched> site : sites.entrySet()) {
+      SiteReport report = site.getValue().latest();
+      Roll roll = site.getValue().rolls.peekFirst();
+      if (report != null
+          && report.condition == by
+          && roll != null
+          && roll.report.lists(viewer)
+          && !except.contains(site.getKey())) {
         return true;
       }
     }

@@ -110,7 +110,7 @@ public final class SiteReport {
   }
 
   /** Names are the operator's, so a viewer cannot choose one that collides. */
-  boolean lists(String viewer) {
-    return Arrays.binarySearch(hashes, viewer.hashCode()) >= 0;
+  boolean lists(int viewerHash) {
+    return Arrays.binarySearch(hashes, viewerHash) >= 0;
   }
 }

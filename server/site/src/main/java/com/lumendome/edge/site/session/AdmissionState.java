@@ -1,6 +1,7 @@
 package com.lumendome.edge.site.session;
 
 import java.util.List;
+import java.util.OptionalLong;
 
 /** On what ground a viewer is at a site. {@code Admission} keeps it up to date. */
 public final class AdmissionState {
@@ -31,12 +32,31 @@ public final class AdmissionState {
   public double baseBytesPerSecond;
   public boolean baseOnly;
 
+  /** Until then a sibling may turn out to have given the same place away. */
+  private OptionalLong contestedUntilUs = OptionalLong.empty();
+
   public AdmissionState(
       Ground ground, List<String> lateSites, double baseBytesPerSecond, long nowUs) {
     this.ground = ground;
     this.lateSites = lateSites;
     this.baseBytesPerSecond = baseBytesPerSecond;
     confirmedAtUs = nowUs;
+  }
+
+  public void contestUntil(long untilUs) {
+    contestedUntilUs = OptionalLong.of(untilUs);
+  }
+
+  public boolean isContested(long nowUs) {
+    return nowUs < contestedUntilUs.orElse(nowUs);
+  }
+
+  public void makeFirm() {
+    contestedUntilUs = OptionalLong.empty();
+  }
+
+  public boolean isFirm() {
+    return contestedUntilUs.isEmpty();
   }
 
   boolean overstayed(long nowUs) {

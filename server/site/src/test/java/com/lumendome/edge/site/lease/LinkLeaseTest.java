@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.UnheardDemand;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -200,14 +200,12 @@ class LinkLeaseTest {
   }
 
   @Test
-  void aSilentMachinesViewersCountUntilTheyHaveHadTimeToLeave() {
-    viewers("b", 50, 1);
+  void aShareNamesTheSilentMachinesAndTheirFloors() {
     start(TWO);
+    assertThat(rig.share("a").silentFloors()).isEmpty();
     rig.cutOff("b", List.of("a"));
-    rig.run(11.9);
-    assertThat(rig.share("a").unheard()).isEqualTo(new UnheardDemand(50, 5e6, 0.36 * LINK));
-    rig.run(0.2);
-    assertThat(rig.share("a").unheard()).isEqualTo(UnheardDemand.NONE);
+    rig.run(0.4);
+    assertThat(rig.share("a").silentFloors()).isEqualTo(Map.of("b", 0.36 * LINK));
   }
 
   @Test
