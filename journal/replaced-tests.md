@@ -77,7 +77,7 @@ This check is model-made too, by a model that wrote none of the changes. It read
 |---|---|
 | The checker let a showing's playhead start 100 ms late | **Restored** to 50 ms |
 | It lets a showing's viewer jump forward | Kept. To catch up is what a showing asks, the order holds, and each jump needs a stall, which is judged |
-| `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It now allows five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower |
+| `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It now allows five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower. It has since been made exact, with six guests and eleven moves |
 | `RivalSessionsTest` lets two players have the base layer at sites that hear nobody | Kept. [No system can pass the old test](bugs/cut-off-sites-play-one-link.md) and keep promise 3 |
 | No test set a node's clock wrong across a revocation | **Restored,** as `WrongClocksIT` |
 
@@ -92,7 +92,7 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | `BrowserVideoIT` and `StereoShowIT` have four cores, not two | **Easier, and accepted,** since they judge the viewer's own decoding and drawing. On two cores of a busy machine `StereoShowIT` passed in H.264. It failed in AV1, before the crash: the sample's first frame was blank in the middle, probably from a late decoder |
 | `DashboardNetworkIT` takes the lost site's count from the page, where it was 4 | **Weaker, and mended.** 4 fails by chance, but a count that was wrong alike in the row, the event and the badges passed. It must now agree with the players' own record |
 | `BrowserMessagesIT` repeats a film of 1 s, and reloads once the page has noted the end | Accepted. The show still lasts 8 s, and no assertion changed. An earlier reload still plays only the last moment |
-| `CommittedMapTest`, `MapApplyTest` and `TypedInputTest` wait through exceptions too | Slightly weaker, and accepted. A failed command was tried again before, and the same state must be reached |
+| `CommittedMapTest`, `MapApplyTest` and `TypedInputTest` wait through exceptions too | Slightly weaker, and later **restored**: any exception but a node's 503 fails the test at once |
 | `ThroughOwnersTest` opens the show before the neighbor hangs | Rightly replaced. The old form no longer asks that neighbor for the base layer, and a new test has the catalog |
 | `WholeSiteStoriesTest` gained a story and lost it | Rightly replaced, in `SiblingsViewersTest`. It still passed, so no failure was hidden |
 | `LedgerTest` and `CrowdMapsTest` begin with chunks that a prefix had left out | Rightly replaced. The old set-up demanded [a bug](bugs/mistyped-prefix-ends-all-crowd-maps.md) |

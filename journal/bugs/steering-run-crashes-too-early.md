@@ -8,4 +8,6 @@
 
 **Fix.** The test holds the crash back until the host has had the same guests, all with seats, for 1.5 s. The run lasts 30 s in place of 11, to leave room for that. Its assertions are the same, except that it calls the runner and so sees no exit status. An earlier fix slowed the clocks, and was undone since that eased every deadline.
 
+That let steering take 25 s for any reason. So a host with no guests at 7 s now fails the test after one more round, unless it says that it is short of CPU or of sources.
+
 **Test.** The same, with `OnceGuestsAreSeated`.

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,8 +36,12 @@ final class InProcessCluster implements AutoCloseable {
     return new InProcessCluster(folder.resolve("cluster.yaml"));
   }
 
+  /** It waits through failed assertions and a node's "not yet". Any other exception fails. */
   static void soon(ThrowingRunnable holds) {
-    await().atMost(Duration.ofSeconds(60)).ignoreExceptions().untilAsserted(holds);
+    await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptionsMatching(e -> e instanceof HttpError error && error.status() == 503)
+        .untilAsserted(holds);
   }
 
   Path file() {

@@ -24,12 +24,15 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -247,6 +250,36 @@ class MapApplyTest {
         () ->
             assertThat(String.valueOf(statusOf("s2").problem()))
                 .doesNotContain("part of the link"));
+  }
+
+  @Test
+  void ofTwoMachinesThatLoseEachOtherTheOneWithoutALeaseIsNotReady() throws IOException {
+    MapText.setSites(machines, layout, PAIR);
+    MapText.setSites(operators, layout, PAIR);
+    start(Files.copy(machines, folder.resolve("registrars.yaml")), "registrar1", "registrar2");
+    start(machines, "s1");
+    start(operators, "s2");
+    soon(() -> assertThat(problemsOfThePair()).isEmpty());
+    String whole = Files.readString(machines);
+
+    Files.writeString(machines, whole.replace("id: s2, address", "id: s3, address"));
+    Files.writeString(operators, whole.replace("id: s1, address", "id: s3, address"));
+    soon(
+        () ->
+            assertThat(problemsOfThePair())
+                .singleElement()
+                .asString()
+                .contains("its lease on the link"));
+
+    Files.writeString(machines, whole);
+    Files.writeString(operators, whole);
+    soon(() -> assertThat(problemsOfThePair()).isEmpty());
+  }
+
+  private List<String> problemsOfThePair() throws IOException {
+    return Stream.of(statusOf("s1").problem(), statusOf("s2").problem())
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private void stopOnceItHasRun() {

@@ -104,7 +104,7 @@ class RunIT {
         new RunPlan(folder.resolve("scenario.yaml"), "lumen", List.of(), 1, false, 1, null);
 
     JudgedRun run =
-        new Runner(plan, NetworkMode.LOOPBACK, folder.resolve("out"), new OnceGuestsAreSeated())
+        new Runner(plan, NetworkMode.LOOPBACK, folder.resolve("out"), new OnceGuestsAreSeated("s1"))
             .run();
 
     assertThat(run.summary()).contains("moves by steering", "Every promise held.");

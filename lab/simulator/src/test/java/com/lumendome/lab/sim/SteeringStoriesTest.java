@@ -55,11 +55,9 @@ class SteeringStoriesTest {
       guests += Story.sitesOf(folder, "a" + i).contains("B") ? 1 : 0;
       assertThat(Story.sitesOf(folder, "b" + i)).containsOnly("B");
     }
-    assertThat(guests).as("out until it is even, or nearly").isBetween(5L, 6L);
-    assertThat(report.steering().moves())
-        .as("and back, but for one at most")
-        .isBetween(2 * guests - 1, 2 * guests);
-    assertThat(report.steering().viewersAtEnd().get("A")).isBetween(11, 12);
+    assertThat(guests).as("out until it is even").isEqualTo(6);
+    assertThat(report.steering().moves()).as("and back until it is nearly even").isEqualTo(11);
+    assertThat(report.steering().viewersAtEnd()).containsEntry("A", 11);
     assertThat(report.steering().mostForOneViewer()).isEqualTo(2);
     assertThat(report.steering().grantGapMs().max()).isLessThan(100);
     assertThat(report.promises().get("one_site").undecided()).isZero();

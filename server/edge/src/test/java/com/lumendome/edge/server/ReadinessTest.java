@@ -61,6 +61,26 @@ class ReadinessTest {
     await().atMost(WAIT).until(this::routersView, State.OPEN::equals);
   }
 
+  /** The registrars answer and the link is leased, so nothing else closes the site. */
+  @Test
+  void soIsOneThatIsNotReadyForAnyOtherReason() throws IOException {
+    startRegistrars();
+    startOrigin();
+    Node site = node("s1");
+    new EdgeServer(site, new Auction(), null);
+    await().atMost(WAIT).until(() -> operator.isReady("s1") && routersView() == State.OPEN);
+
+    site.parts().failsAndStopsNode("a part", "it is broken");
+    assertThat(operator.isReady("s1")).isFalse();
+    await()
+        .atMost(WAIT)
+        .during(Duration.ofSeconds(2))
+        .until(this::routersView, State.CLOSED::equals);
+
+    site.parts().works("a part");
+    await().atMost(WAIT).until(this::routersView, State.OPEN::equals);
+  }
+
   @Test
   void anOriginIsNotReadyUntilTheLogHasItsOldRevocations() throws IOException {
     Path data = Files.createDirectories(cluster.settings().data().resolve("origin1"));
