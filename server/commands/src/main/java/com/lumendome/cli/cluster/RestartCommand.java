@@ -6,6 +6,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
@@ -17,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -125,7 +126,7 @@ public final class RestartCommand implements Callable<Integer> {
       for (String id; (id = later.poll()) != null; ) {
         try {
           restarted.put(id, restart(client, id));
-          reportReady(client, restarted, later);
+          reportReady(client, restarted, now -> waitsFor(later, now, client, cluster));
         } catch (IOException | HttpError e) {
           throw new IOException(
               "stopped at " + id + ", and left the nodes after it alone: " + e.getMessage(), e);
@@ -137,10 +138,10 @@ public final class RestartCommand implements Callable<Integer> {
 
   /** Those that cannot be ready before a later node has restarted stay in {@code restarted}. */
   private void reportReady(
-      OperatorClient client, Map<String, Former> restarted, Collection<String> later)
+      OperatorClient client, Map<String, Former> restarted, Predicate<NodeStatus> waitsForLater)
       throws IOException, InterruptedException {
     for (Map.Entry<String, Former> node : Map.copyOf(restarted).entrySet()) {
-      NodeStatus now = awaitReturn(client, node.getKey(), node.getValue(), later);
+      NodeStatus now = awaitReturn(client, node.getKey(), node.getValue(), waitsForLater);
       if (now.problem() == null) {
         restarted.remove(node.getKey());
         spec.commandLine()
@@ -160,13 +161,23 @@ public final class RestartCommand implements Callable<Integer> {
     return former;
   }
 
-  /** A trace store whose group has a new member waits for its old peer to restart too. */
-  private static boolean waitsFor(Collection<String> later, String problem) {
+  /**
+   * A trace store whose group has a new member waits for its old peer to restart too. So does a
+   * registrar whose group has become the first, and to end a peer that lacks the log cannot stop
+   * it.
+   */
+  private static boolean waitsFor(
+      Deque<String> later, NodeStatus now, OperatorClient client, ClusterFile cluster) {
+    String next = later.peek();
+    if (next != null && cluster.registrarIds().getFirst().containsAll(List.of(now.id(), next))) {
+      return ControlClient.lacksLog(client, next);
+    }
+    String problem = String.valueOf(now.problem());
     return later.stream().anyMatch(id -> problem.startsWith(id + TraceStore.OTHER_GROUP));
   }
 
   private NodeStatus awaitReturn(
-      OperatorClient client, String id, Former former, Collection<String> later)
+      OperatorClient client, String id, Former former, Predicate<NodeStatus> waitsForLater)
       throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + Duration.ofSeconds(timeoutS).toNanos();
     String state = NOT_ENDED;
@@ -176,7 +187,7 @@ public final class RestartCommand implements Callable<Integer> {
         long askedNs = System.nanoTime();
         NodeStatus now = client.get(id, NodeStatus.PATH, NodeStatus.class);
         ended = ended || former.hasGivenWayTo(now, askedNs);
-        if (ended && (now.problem() == null || waitsFor(later, now.problem()))) {
+        if (ended && (now.problem() == null || waitsForLater.test(now))) {
           return now;
         }
         state = ended ? String.valueOf(now.problem()) : NOT_ENDED;

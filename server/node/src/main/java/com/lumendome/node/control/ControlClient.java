@@ -6,6 +6,8 @@ import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogCaller;
 import com.lumendome.node.control.wire.LogStanding;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -76,6 +78,16 @@ public final class ControlClient implements Proposer, AutoCloseable {
   /** What a member, an origin or a site says of its copy. The metrics credential will do. */
   public static LogStanding standing(OperatorClient client, String node) throws IOException {
     return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);
+  }
+
+  /** Whether a node says that it runs without a copy of the log. */
+  public static boolean lacksLog(OperatorClient client, String node) {
+    try {
+      client.call(node, "POST", LogCall.STANDING.path(), Json.write(true));
+      return false;
+    } catch (IOException | HttpError e) {
+      return e instanceof HttpError error && error.status() == 404;
+    }
   }
 
   /**
