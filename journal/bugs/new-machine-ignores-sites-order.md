@@ -10,4 +10,4 @@
 
 **Other ways.** The bare id would not do, since a machine may have its site's id and then stands for itself alone.
 
-**Test.** `SitePlacementTest.anOrderForASiteHoldsAtAMachineThatJoinsItLater`.
+**Test.** `SitePlacementTest.anOrderForASiteHoldsAtAMachineThatJoinsItLater`. That passed even while the edge did not pass on its site, so `WarmIT.anOrderForASiteIsFollowedByAMachineThatItDoesNotName` was added.

@@ -17,6 +17,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
@@ -246,16 +247,83 @@ class WarmIT {
     String slowly =
         "/v1/warm/%s?spare_recent=1&mbps=0.001&given_ms=%d".formatted(show, nowMs - 60_000);
     WarmOrder timed = new WarmOrder(show, List.of(), nowMs - 120_000, nowMs, nowMs, 400, false);
-    try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT);
-        ControlClient log = new ControlClient(ClusterFile.read(file()))) {
+    try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT)) {
       operator.post("s1", slowly, Map.of(), Progress.class);
 
-      PlacementState.order(log, timed).join().orThrow();
+      order(timed);
 
       await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
       assertThat(operator.post("s1", slowly, Map.of(), Progress.class))
           .isEqualTo(new Progress(10, 10));
     }
+  }
+
+  /** The first segment of each job comes at once, and the next one after 27 minutes. */
+  @Test
+  void aShowingLeavesTheRateOfAnEarlierOrderAlone() throws IOException {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    long nowMs = System.currentTimeMillis();
+    order(new WarmOrder(show, List.of(), nowMs - 120_000, 0, nowMs, 0.001, false));
+    await().atMost(WAIT).until(() -> segments(show) == 1);
+
+    lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=" + (24 * 3_600 - 60));
+
+    await().atMost(WAIT).until(() -> segments(show) > 1);
+    await().during(Duration.ofSeconds(1)).until(() -> segments(show) == 2);
+  }
+
+  @Test
+  void anOrderForASiteIsFollowedByAMachineThatItDoesNotName() throws IOException {
+    InProcess.init(folder);
+    SiteSpec machine = ClusterFile.read(file()).site("s1");
+    String oslo =
+        "sites: [{id: oslo, link_mbps: 100, edges: [{id: s1, address: '%s', viewer_address: '%s'}]}]"
+            .formatted(machine.member().address(), machine.viewerAddress());
+    Files.writeString(file(), Files.readString(file()).replaceFirst("(?ms)^sites:.*", oslo));
+    startNodes();
+    String show = publish("encore", 3, 1);
+    long nowMs = System.currentTimeMillis();
+
+    order(new WarmOrder(show, List.of("replaced", "site:oslo"), nowMs, 0, nowMs, 0, false));
+
+    await().atMost(WAIT).until(() -> segments(show) == 3);
+  }
+
+  /** The other show cannot be read, so it keeps each place that it gets until it gives up. */
+  @Test
+  void aShowIsAsUrgentAsItsEarliestOrder() throws Exception {
+    start(100, "");
+    String urgent = publish("urgent", 40, 1);
+    Path other = folder.resolve("shows/" + publish("other", 20, 2));
+    for (int segment = 0; segment < 20; segment++) {
+      Path pack = other.resolve(segment + "/5.pack");
+      Files.delete(pack);
+      Files.createSymbolicLink(pack, folder.resolve("nowhere"));
+    }
+    started.removeLast().close();
+    OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
+    lumen(0, "warm", "urgent", "--no-wait", "--by=" + now.plusHours(1));
+    lumen(0, "warm", "other", "--no-wait", "--by=" + now.plusDays(1));
+    lumen(0, "warm", "urgent", "--no-wait", "--by=" + now.plusDays(7));
+
+    startSite();
+
+    await().atMost(WAIT.multipliedBy(2)).until(() -> segments(urgent) == 40);
+    assertThat(lumen(0, "warm")).containsPattern("other +0% +under way");
+  }
+
+  @Test
+  void aCancelByTitleEndsTheOrderOfAnEarlierVersion() throws IOException {
+    start(100, "");
+    publish("encore", 10, 1);
+    lumen(0, "warm", "encore", "--no-wait", "--mbps=0.001");
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("under way"));
+    publish("encore", 10, 2);
+
+    lumen(0, "warm", "encore", "--cancel");
+
+    await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
   }
 
   @Test
@@ -428,11 +496,21 @@ class WarmIT {
         settings
             + Files.readString(file())
                 .replaceFirst("(?m)^( *)(viewer_address: .*)$", "$1$2\n$1" + siteSetting));
+    startNodes();
+  }
+
+  private void startNodes() throws IOException {
     started.add(new LogMajority(file()));
     origin = Origins.start(file(), "origin1");
     started.add(origin);
     Origins.awaitCatalogue(origin);
     startSite();
+  }
+
+  private void order(WarmOrder order) {
+    try (ControlClient log = new ControlClient(ClusterFile.read(file()))) {
+      PlacementState.order(log, order).join().orThrow();
+    }
   }
 
   private void startSite() throws IOException {

@@ -28,11 +28,13 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands that are given the H.264 id of a film that is also in AV1. */
@@ -104,6 +106,30 @@ class WholeFilmTest {
     club.stop("origin1");
 
     assertThat(club.lumen(2, "unpublish", h264)).contains("gala");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 2", "5000, 0"})
+  void theTwinOfAShowingCanGoAloneUntilItsLobbyOpens(int inS, int status) {
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    club.lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=" + inS);
+
+    club.lumen(status, "unpublish", av1);
+
+    assertThat(listing(av1).unpublished()).isEqualTo(status == 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWarmingCoversBothShowsOfAnEarlierTicket(boolean isSameFilm) throws IOException {
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    String source = isSameFilm ? SOURCE : "e".repeat(64);
+    String newer = store(3, VideoCodec.H264, source);
+    String newerTwin = store(4, VideoCodec.AV1, source);
+
+    assertThat(club.lumen(0, "warm", "encore", "--no-wait"))
+        .contains(
+            Stream.of(newer, newerTwin, h264, av1).map(id -> "will warm show " + id).toList());
   }
 
   @Test

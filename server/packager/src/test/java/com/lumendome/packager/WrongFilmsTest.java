@@ -185,6 +185,19 @@ class WrongFilmsTest {
   }
 
   @Test
+  void aDecoderThatStopsBeforeTheEndTellsOfDamageToo() throws IOException {
+    Path film = TestFilms.make(folder.resolve("film.avi"), PICTURE, SOUND, MJPEG);
+    zeroAFifth(film);
+
+    try (SourceDecoder decoder = SourceDecoder.from(0, SourceVideo.probe(film), 384, folder)) {
+      for (int second = 0; second < 5; second++) {
+        decoder.skip();
+      }
+      assertThat(decoder.confirm()).isNotEmpty();
+    }
+  }
+
+  @Test
   void aPictureThatCannotBeReadToItsEndIsNoShorterShow() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
     try (SourceDecoder decoder = SourceDecoder.from(0, video, 384, folder)) {

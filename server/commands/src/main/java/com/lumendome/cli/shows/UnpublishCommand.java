@@ -65,7 +65,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
       CatalogueClient catalogue = new CatalogueClient(log);
       Takedown takedown = new Takedown(show, catalogue.resolve(show).toUnpublish());
-      showings.join().ifPresent(takedown::checkShowings);
+      showings.join().ifPresent(all -> takedown.checkShowings(all, catalogue));
       CatalogueClient.Done done = catalogue.commit(takedown.change(look.unfinished()));
       if (showings.join().isEmpty() && !done.entries().isEmpty()) {
         spec.commandLine()

@@ -7,8 +7,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.catalogue.CatalogueClient;
-import com.lumendome.node.catalogue.ShowCatalogue;
-import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
@@ -21,9 +19,6 @@ import com.lumendome.node.ops.Table;
 import com.lumendome.node.placement.OrderLabels;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.OriginClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -147,7 +142,13 @@ public final class WarmCommand implements Callable<Integer> {
         List<String> timed =
             OrderLabels.withTimes(
                 only.isEmpty() ? List.of() : OrderLabels.ofEdges(specs), cluster.sites(), at, by);
-        List<String> newestFirst = versions(cluster, client, show);
+        WarmTargets targets =
+            new WarmTargets(
+                cluster,
+                client,
+                new CatalogueClient(log),
+                note -> spec.commandLine().getErr().println("lumen: " + note));
+        List<String> newestFirst = cancel ? targets.toCancel(show) : targets.toWarm(show);
         List<String> labels =
             replace ? OrderLabels.withShows(timed, cluster.sites(), newestFirst) : timed;
         // If not all fit, the one on sale must be the one that stays.
@@ -238,36 +239,6 @@ public final class WarmCommand implements Callable<Integer> {
     ended.join().orThrow();
     spec.commandLine().getOut().println("The warming of show " + id + " is cancelled.");
     return ExitStatus.OK;
-  }
-
-  private List<String> versions(ClusterFile cluster, OperatorClient client, String idOrTitle)
-      throws IOException {
-    CompletableFuture<AccessClient.Survey> survey =
-        CompletableFuture.supplyAsync(
-            new AccessClient(cluster, client)::survey, Thread::startVirtualThread);
-    OriginClient.Holdings holdings = new OriginClient(cluster, client).holdings();
-    FolderStorage.Show found =
-        FolderStorage.find(holdings.versions(), idOrTitle)
-            .orElseThrow(() -> OriginClient.unknown(idOrTitle));
-    List<String> ids = new ArrayList<>(List.of(found.id()));
-    if (holdings.current() && !found.id().equalsIgnoreCase(idOrTitle)) {
-      try (ControlClient log = new ControlClient(cluster)) {
-        List<ShowEntry> sellable =
-            new CatalogueClient(log).named(idOrTitle).stream().filter(ShowEntry::sellable).toList();
-        Optional<ShowEntry> newest = sellable.stream().findFirst();
-        newest.ifPresent(it -> ids.addAll(ShowCatalogue.inOtherCodecs(it, sellable)));
-        if (newest.filter(show -> !show.id().equals(found.id())).isPresent()) {
-          throw new IOException("no origin lists the title's newest version, " + newest.get().id());
-        }
-      }
-    }
-    for (SoldVersion sold : SoldVersion.among(holdings.versions(), survey.join())) {
-      if (sold.title().equals(idOrTitle) && !ids.contains(sold.id())) {
-        spec.commandLine().getErr().println("lumen: " + sold.notice() + ". It is warmed too");
-        ids.add(sold.id());
-      }
-    }
-    return ids;
   }
 
   private int list(OperatorClient client, List<Member> sites) {

@@ -197,7 +197,8 @@ public final class ShowCatalogue implements ControlPart {
   }
 
   /** The versions that were encoded from the same film, unpublished or not. */
-  static Stream<ShowEntry> encodingsOf(ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
+  public static Stream<ShowEntry> encodingsOf(
+      ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
     return Optional.ofNullable(show.film()).stream()
         .map(film -> new FilmCoding(film.source(), codec))
         .flatMap(wanted -> versions.stream().filter(it -> wanted.equals(it.film())));

@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -87,13 +86,14 @@ public final class SitePlacement implements AutoCloseable {
     log.part(PlacementState.KIND).orders().stream()
         .filter(it -> it.isFor(edge, site))
         .forEach(it -> terms.add(new Term(it, it.untilMs())));
-    Map<ShowEntry, Optional<ShowEntry>> twins = new HashMap<>();
+    Map<ShowEntry, List<ShowEntry>> played = new HashMap<>();
     for (Showing showing : log.part(Showings.KIND).toPlace()) {
       long fromMs = showing.startMs() - SHOWING_LEAD.toMillis();
       ShowEntry show = catalogue.listing(showing.show());
       long untilMs = showing.startMs() + 1_000L * show.seconds() - 1;
       if (fromMs <= horizonMs && nowMs <= untilMs) {
-        Stream.concat(Stream.of(show), twins.computeIfAbsent(show, catalogue::twinOf).stream())
+        played
+            .computeIfAbsent(show, _ -> playedAt(show, catalogue))
             .forEach(
                 it ->
                     terms.add(
@@ -103,6 +103,14 @@ public final class SitePlacement implements AutoCloseable {
     }
     terms.removeIf(it -> catalogue.listing(it.order().show()).unpublished());
     return new WarmSchedule(terms);
+  }
+
+  /** What tickets for a showing of this show name. Its film may have got H.264 only since. */
+  private static List<ShowEntry> playedAt(ShowEntry show, ShowCatalogue catalogue) {
+    ShowEntry sold = catalogue.onSale(show.id()).orElse(show);
+    return Stream.concat(Stream.of(show, sold), catalogue.twinOf(sold).stream())
+        .distinct()
+        .toList();
   }
 
   /**

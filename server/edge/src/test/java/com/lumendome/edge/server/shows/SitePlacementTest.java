@@ -1,12 +1,15 @@
 package com.lumendome.edge.server.shows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.media.Digest;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.config.Address;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
@@ -25,6 +28,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class SitePlacementTest {
@@ -36,12 +40,20 @@ class SitePlacementTest {
   private final Digest encore = publish("encore");
 
   private Digest publish(String title) {
-    Digest id = Digest.of(new byte[title.length()]);
+    return publish(title, Digest.of(new byte[title.length()]), null);
+  }
+
+  private Digest publishFilm(VideoCodec codec) {
+    FilmCoding film = new FilmCoding(Digest.ZERO.toString(), codec);
+    return publish("film", Digest.of(film.text().getBytes(UTF_8)), film);
+  }
+
+  private Digest publish(String title, Digest id, @Nullable FilmCoding film) {
     new CatalogueClient(log)
         .commit(
             new CatalogueChange.Publish(
                 new CatalogueChange.Copy(
-                    id.toString(), title, 100, 1, Instant.EPOCH, id.toString(), null),
+                    id.toString(), title, 100, 1, Instant.EPOCH, id.toString(), film),
                 false));
     return id;
   }
@@ -86,6 +98,16 @@ class SitePlacementTest {
     assertThat(SitePlacement.schedule(log, "new", "oslo", NOW_MS, NOW_MS).at(NOW_MS))
         .containsExactly(order);
     assertThat(SitePlacement.schedule(log, "new", "rome", NOW_MS, NOW_MS).at(NOW_MS)).isEmpty();
+  }
+
+  @Test
+  void aShowingOfAFilmThatWasOnlyInAv1IsPlacedInBothCodecs() {
+    String av1 = publishFilm(VideoCodec.AV1).toString();
+    Showing showing = new Showing("premiere", av1, NOW_MS + HOUR_MS, "origin1", 600, false);
+    Showings.schedule(log, showing, Instant.ofEpochMilli(NOW_MS)).join().orThrow();
+    String h264 = publishFilm(VideoCodec.H264).toString();
+
+    assertThat(orders("any", 0)).extracting(WarmOrder::show).containsExactlyInAnyOrder(av1, h264);
   }
 
   @Test
