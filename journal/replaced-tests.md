@@ -88,7 +88,7 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | Change | Verdict |
 |---|---|
 | `MapApplyTest` took any place for the one that a moved site has left | **Weaker, and restored.** It must be the old address. That it is named only once the site has started is accepted, since the site now notes it |
-| `LostTicketStoriesTest` notes an unsure start before a lost ticket of 0.6.0 must end | **Weaker, as the product now is.** After [a restore under registrars of 0.6.0](bugs/old-origin-sells-dead-tickets.md), `revoke` can miss that ticket until the log is rebuilt |
+| `LostTicketStoriesTest` notes an unsure start before a lost ticket of 0.6.0 must end | **Weaker, and restored** once the product was mended. After [a restore under registrars of 0.6.0](bugs/old-origin-sells-dead-tickets.md), `revoke` had missed that ticket |
 | `BrowserVideoIT` and `StereoShowIT` have four cores, not two | **Easier, and accepted,** since they judge the viewer's own decoding and drawing. On two cores of a busy machine `StereoShowIT` passed in H.264. It failed in AV1, before the crash: the sample's first frame was blank in the middle, probably from a late decoder |
 | `DashboardNetworkIT` takes the lost site's count from the page, where it was 4 | **Weaker, and mended.** 4 fails by chance, but a count that was wrong alike in the row, the event and the badges passed. It must now agree with the players' own record |
 | `BrowserMessagesIT` repeats a film of 1 s, and reloads once the page has noted the end | Accepted. The show still lasts 8 s, and no assertion changed. An earlier reload still plays only the last moment |
