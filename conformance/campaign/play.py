@@ -69,10 +69,11 @@ def play(folder: Path, viewers: int, lumen: list[str]) -> None:
     operator.read_viewings(recorder)
     recorder.close()
     if faults_plan.deleted:
+        disks = {store: deployment.machines[store].disk.folder for store in cluster.STORES}
+        copies = remains.copy(operator, disks)
         seen, recorder = read(record), Recorder(record / "disks.jsonl")
-        for store in cluster.STORES:
-            disk = deployment.machines[store].disk.folder
-            recorder.add(store, remains.search(operator, store, disk, seen))
+        for store, disk in copies.items():
+            recorder.add(store, disk.search(seen))
         recorder.close()
     shutil.copytree(record, folder / "record")
 
