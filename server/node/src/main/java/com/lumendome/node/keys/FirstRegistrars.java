@@ -28,9 +28,18 @@ public final class FirstRegistrars {
   /** Makes the cluster file's first group the one in force. The former one must have stopped. */
   public static void adopt(ClusterFile cluster) throws IOException {
     if (Files.exists(inKeys(cluster)) && !read(inKeys(cluster)).equals(idsIn(cluster))) {
-      AtomicFiles.write(changeFile(cluster), (UUID.randomUUID() + "\n").getBytes(UTF_8));
+      byte[] name = (UUID.randomUUID() + "\n").getBytes(UTF_8);
+      AtomicFiles.writePrivate(keptChangeFile(cluster), name);
+      AtomicFiles.write(changeFile(cluster), name);
     }
     write(inKeys(cluster), cluster);
+  }
+
+  /** For a folder whose public part is new. Registrars trust their logs only under this name. */
+  static void recallChange(ClusterFile cluster) throws IOException {
+    if (Files.notExists(changeFile(cluster)) && Files.exists(keptChangeFile(cluster))) {
+      AtomicFiles.write(changeFile(cluster), Files.readAllBytes(keptChangeFile(cluster)));
+    }
   }
 
   /** Names the latest change of the group, if the keys tell of one. */
@@ -90,6 +99,10 @@ public final class FirstRegistrars {
 
   private static Path changeFile(ClusterFile cluster) {
     return cluster.settings().keys().resolve(Keys.FIRST_REGISTRARS_CHANGE);
+  }
+
+  private static Path keptChangeFile(ClusterFile cluster) {
+    return cluster.settings().keys().resolve(Keys.KEPT_REGISTRARS_CHANGE);
   }
 
   private static BadInputException changed(ClusterFile cluster, String expected) {

@@ -121,6 +121,7 @@ public final class KeyMaker {
       // Such a node may come to hold a log that cannot be seen from here.
       NewClusterMark.remove(keys.folder());
     }
+    FirstRegistrars.recallChange(cluster);
     return new KeyExport(keys, target).write(members);
   }
 
@@ -164,6 +165,7 @@ public final class KeyMaker {
   }
 
   private void completeFromSecrets() throws IOException {
+    FirstRegistrars.recallChange(cluster);
     if (Files.notExists(keys.folder().resolve(Keys.TICKET_KEYS))) {
       new TicketKeys(keys, clock).restorePublic();
     }

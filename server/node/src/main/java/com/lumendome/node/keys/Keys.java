@@ -32,6 +32,7 @@ import java.util.stream.Stream;
  * viewers/ID.pem                                     a site, if viewers get another certificate
  * origin/ticket-signing.json                         origins
  * origin/retired-ticket-keys.json                    the operator, to make the public file again
+ * origin/first-registrars-change                     the operator, likewise
  * origin/s3.json                                     origins and publishers, if shows are in S3
  * operator/token, ca-key.pem                         the operator
  * operator/metrics-token, tickets-token              monitoring; the storefront
@@ -43,6 +44,7 @@ public record Keys(Path folder) {
 
   static final String FIRST_REGISTRARS = "public/first-registrars";
   static final String FIRST_REGISTRARS_CHANGE = "public/first-registrars-change";
+  static final String KEPT_REGISTRARS_CHANGE = "origin/first-registrars-change";
   static final String TRACE_GROUPS = "public/trace-groups";
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
   static final String RETIRED_TICKET_KEYS = "origin/retired-ticket-keys.json";

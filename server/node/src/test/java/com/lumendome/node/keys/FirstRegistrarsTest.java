@@ -12,6 +12,7 @@ import com.lumendome.node.config.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -67,6 +68,42 @@ class FirstRegistrarsTest {
     FirstRegistrars.checkAtSite(with(List.of(SECOND)), "s1");
     assertThatThrownBy(() -> FirstRegistrars.checkAtSite(cluster, "s1"))
         .hasMessageContaining("must stay registrar4");
+  }
+
+  @Test
+  void aChangeOutlastsTheAuthority() throws IOException {
+    ClusterFile edited = with(List.of(SECOND));
+    Path old = changeAndMoveKeysAside(edited);
+    KeyMaker.issueMissing(edited);
+    Path origin = cluster.settings().keys().resolve("origin");
+    Files.move(origin, folder.resolve("unused"));
+    Files.move(old.resolve("origin"), origin);
+
+    Path exported = folder.resolve("exported");
+    new KeyMaker(edited, InstantSource.system()).export(SECOND, exported);
+
+    assertThat(exported.resolve(Keys.FIRST_REGISTRARS_CHANGE))
+        .hasSameTextualContentAs(old.resolve(Keys.FIRST_REGISTRARS_CHANGE));
+  }
+
+  @Test
+  void aChangeIsIssuedAgainFromTheSecrets() throws IOException {
+    ClusterFile edited = with(List.of(SECOND));
+    Path old = changeAndMoveKeysAside(edited);
+    Path keys = Files.createDirectory(cluster.settings().keys());
+    for (String part : List.of("operator", "origin")) {
+      Files.move(old.resolve(part), keys.resolve(part));
+    }
+
+    KeyMaker.issueMissing(edited);
+
+    assertThat(keys.resolve(Keys.FIRST_REGISTRARS_CHANGE))
+        .hasSameTextualContentAs(old.resolve(Keys.FIRST_REGISTRARS_CHANGE));
+  }
+
+  private Path changeAndMoveKeysAside(ClusterFile edited) throws IOException {
+    FirstRegistrars.adopt(edited);
+    return Files.move(cluster.settings().keys(), folder.resolve("old"));
   }
 
   @Test
