@@ -106,11 +106,11 @@ public final class Player {
   }
 
   /**
-   * Says, before the first tick, that the ticket is for a showing. No stall is then told of until a
-   * site has said when that starts.
+   * Says, before the first tick, that the ticket is for a showing. No stall is then reported until a
+   * site has said when that starts, and {@link #stats} go by the device's guess of the start.
    */
-  public void expectShowing() {
-    clock.expectShowing();
+  public void expectShowing(long guessedStartUs) {
+    clock.expectShowing(guessedStartUs);
   }
 
   /**
@@ -302,7 +302,7 @@ public final class Player {
         failover.playing() == null ? "" : receiver.site(),
         clock.positionUs(),
         bufferedUs(),
-        clock.stalledUs(),
+        clock.likelyStalledUs(),
         receivedBytes,
         meter.bytesPerSecond(),
         meter.roundTripUs(),

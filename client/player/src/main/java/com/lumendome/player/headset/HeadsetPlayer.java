@@ -1,5 +1,6 @@
 package com.lumendome.player.headset;
 
+import java.time.Instant;
 import static com.lumendome.media.Numbers.clamp;
 import static com.lumendome.player.headset.Arguments.given;
 
@@ -119,7 +120,11 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.joinLate(startAtUs);
     }
     if (TicketText.namesShowing(viewing.ticket)) {
-      player.expectShowing();
+      Duration untilStart =
+          TicketText.showingStartsAt(viewing.ticket)
+              .map(start -> Duration.between(Instant.now(), start))
+              .orElse(Duration.ofSeconds(MAX_S));
+      player.expectShowing(nowUs() + micros(untilStart));
     }
     plainAllowed = viewing.sites.get(0).startsWith("ws:");
     snapshot = snapshot(nowUs());

@@ -1,5 +1,6 @@
 package com.lumendome.player.headset;
 
+import org.junit.jupiter.api.Timeout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,19 @@ class HeadsetCallsTest implements Transport.Socket {
             .isInstanceOf(BadInputException.class)
             .hasMessageContaining("another showing");
       }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void theWaitForAShowingThatHasStartedIsAStall() throws InterruptedException {
+    String gala = ",\"showing\":\"gala\",\"start_ms\":" + System.currentTimeMillis();
+    Viewing late = new Viewing(ticket(gala), "wss://127.0.0.1:1").transport((_, _) -> this);
+    try (HeadsetPlayer player = late.startAt(Duration.ZERO, Duration.ZERO).open()) {
+      while (player.stats().stalledUs() == 0) {
+        Thread.sleep(10);
+      }
+      assertThat(player.state()).isEqualTo(PlaybackState.CONNECTING);
     }
   }
 
