@@ -81,7 +81,7 @@ export class ShowingClock {
   take(from, playing, message, nowMs) {
     const site = this.#sites.get(from) ?? { clock: new ClockLead() };
     this.#sites.set(from, site);
-    const corrected = message.type !== 'beat' && site.startMs !== undefined;
+    const corrected = message.type !== 'beat' && site.startMs !== undefined && site.startMs !== Number(message.timeUs) / 1000;
     if (message.type === 'beat') {
       const [sentAtMs, trips] = [from.sentAtMs(message.echo), message.echo > 0 ? BID_TRIPS : DIAL_TRIPS];
       if (sentAtMs !== undefined) site.clock.liesBetween(Number(message.timeUs) / 1000 - nowMs, Number(message.echoTimeUs) / 1000 - sentAtMs, trips, nowMs);

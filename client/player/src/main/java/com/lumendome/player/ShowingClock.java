@@ -60,7 +60,7 @@ final class ShowingClock {
                   from.siteClock.liesBetween(
                       beat.siteUs() - nowUs, beat.echoAtUs() - sentUs, trips, nowUs));
     } else if (message instanceof ShowingStart start) {
-      corrected = from.showing != null;
+      corrected = from.showing != null && !from.showing.equals(start);
       from.showing = start;
     } else {
       return;

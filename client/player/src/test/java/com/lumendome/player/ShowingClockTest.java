@@ -154,6 +154,18 @@ class ShowingClockTest {
   }
 
   @Test
+  void aStartThatIsToldTwiceAfterASlowDialIsNoCorrection() {
+    site.say(new ShowingStart(60_000_000)).base(0, 10);
+    rig.runTo(100);
+    rig.player.replaceTicket("another", rig.nowUs);
+    rig.nowUs += 900_000; // The site is slow, and not the way there.
+    rig.last().hedging().say(new Beat(rig.nowUs, 0, rig.nowUs, Standing.WAITING, false));
+    rig.last().say(new ShowingStart(60_000_000)).welcome().say(new ShowingStart(60_000_000));
+
+    assertThat(rig.nowUs + rig.player.untilStartUs(rig.nowUs)).isCloseTo(60_000_000, within(1_000L));
+  }
+
+  @Test
   void aSlowWayIntoTheLobbyIsNoStall() {
     rig.player.expectShowing(8_000_000);
     site.say(new ReportTaken(0));

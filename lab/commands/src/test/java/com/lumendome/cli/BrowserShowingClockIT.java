@@ -97,6 +97,18 @@ class BrowserShowingClockIT {
   }
 
   @Test
+  void aStartThatIsToldTwiceAfterASlowDialIsNoCorrection() {
+    assertThat(
+            run(
+                """
+                const slow = { sentAtMs: () => 0 };
+                startsAt(60_000); now = 900; beat(slow, 900, 0); start(slow, 60_000); start(slow, 60_000);
+                return Math.round(now - showing.positionMs(now));
+                """))
+        .isEqualTo("60000");
+  }
+
+  @Test
   void aSlowWayIntoTheLobbyIsNoStall() {
     assertThat(run("servedTo = 0; runTo(4000); startsAt(8000); servedTo = 60; runTo(9000);"))
         .isEqualTo("playing at 1000, 0 stalls of 0");
