@@ -68,7 +68,7 @@ export class KnownSites {
     return this.#sites.has(address);
   }
 
-  /** The site keeps a place for the player, whatever it has said and done before. @param {string} address */
+  /** The site has a place for the player, whatever it has said and done before. @param {string} address */
   called(address) {
     this.#sites.delete(address);
     this.#site(address);
@@ -79,10 +79,14 @@ export class KnownSites {
     this.#keeper = address;
   }
 
-  /** @param {{address: string, room: number}[]} neighbors */
+  /** A site that has kept failing, and is now said to have room again, starts afresh. @param {{address: string, room: number}[]} neighbors */
   learn(neighbors) {
     for (const { address, room } of neighbors) {
-      if (this.knows(address)) this.#site(address).room = room;
+      if (!this.knows(address)) continue;
+      const site = this.#site(address);
+      const seemsDown = site.room === 0 && site.failedAtMs > site.refusedAtMs && (site.burdened || site.vainTries > 1);
+      if (room > 0 && seemsDown) this.called(address);
+      this.#site(address).room = room;
     }
   }
 

@@ -63,6 +63,10 @@ final class KnownSites {
     long refusedAtUs = LONG_AGO;
     long retryAtUs = LONG_AGO;
 
+    boolean seemsDown() {
+      return room == 0 && failedAtUs > refusedAtUs && (burdened || vainTries > 1);
+    }
+
     /** Orders the poor sites. One that has lately failed comes after any that has refused. */
     long turnUs() {
       return Math.max(failedAtUs + POOR_US, refusedAtUs);
@@ -98,9 +102,13 @@ final class KnownSites {
     return sites.size();
   }
 
+  /** A site that has kept failing, and is now said to have room again, starts afresh. */
   void learn(List<Neighbor> neighbors) {
     for (Neighbor neighbor : neighbors) {
       if (knows(neighbor.address())) {
+        if (neighbor.room() > 0 && entry(neighbor.address()).seemsDown()) {
+          called(neighbor.address());
+        }
         entry(neighbor.address()).room = neighbor.room();
       }
     }
@@ -135,7 +143,7 @@ final class KnownSites {
     return sites.containsKey(address);
   }
 
-  /** The site keeps a place for the player, whatever it has said and done before. */
+  /** The site has a place for the player, whatever it has said and done before. */
   void called(String address) {
     sites.put(address, new Entry());
   }

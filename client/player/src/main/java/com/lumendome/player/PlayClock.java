@@ -248,9 +248,13 @@ final class PlayClock {
     return isInDoubt() ? 0 : stalledUs;
   }
 
-  /** Unlike {@link #stalledUs}, it falls if the showing starts later than the device has guessed. */
+  /**
+   * Unlike {@link #stalledUs}, it falls if the showing starts later than the device has guessed.
+   */
   long likelyStalledUs() {
-    return isInDoubt() ? Math.max(0, Math.min(stalledUs, advancedToUs - guessedStartUs)) : stalledUs;
+    return isInDoubt()
+        ? Math.max(0, Math.min(stalledUs, advancedToUs - guessedStartUs))
+        : stalledUs;
   }
 
   private boolean isInDoubt() {

@@ -106,8 +106,8 @@ public final class Player {
   }
 
   /**
-   * Says, before the first tick, that the ticket is for a showing. No stall is then reported until a
-   * site has said when that starts, and {@link #stats} go by the device's guess of the start.
+   * Says, before the first tick, that the ticket is for a showing. No stall is then reported until
+   * a site has said when that starts, and {@link #stats} go by the device's guess of the start.
    */
   public void expectShowing(long guessedStartUs) {
     clock.expectShowing(guessedStartUs);

@@ -162,7 +162,8 @@ class ShowingClockTest {
     rig.last().hedging().say(new Beat(rig.nowUs, 0, rig.nowUs, Standing.WAITING, false));
     rig.last().say(new ShowingStart(60_000_000)).welcome().say(new ShowingStart(60_000_000));
 
-    assertThat(rig.nowUs + rig.player.untilStartUs(rig.nowUs)).isCloseTo(60_000_000, within(1_000L));
+    assertThat(rig.nowUs + rig.player.untilStartUs(rig.nowUs))
+        .isCloseTo(60_000_000, within(1_000L));
   }
 
   @Test

@@ -266,6 +266,20 @@ class BrowserRulesIT {
   }
 
   @Test
+  void aSilentSiteStartsAfreshOnceItIsSaidToHaveRoomAgain() {
+    String script =
+        """
+        const { KnownSites } = await import('./failover/sites.js');
+        const address = 'wss://home';
+        const sites = new KnownSites([address], [], () => false);
+        sites.failed(address, 10_000);
+        sites.ended({ address, state: 'dialing', helloAtMs: 0, heardAtMs: 0 }, 10_000);
+        return [9, 0, 9].map(room => (sites.learn([{ address, room }]), sites.isBurdened(address)));
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(true, true, false));
+  }
+
+  @Test
   void aPageIsNotSteeredBackToASiteThatItHasFled() {
     String script =
         """

@@ -1,6 +1,5 @@
 package com.lumendome.player.headset;
 
-import java.time.Instant;
 import static com.lumendome.media.Numbers.clamp;
 import static com.lumendome.player.headset.Arguments.given;
 
@@ -29,6 +28,7 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerCodec;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
