@@ -9,6 +9,7 @@ import { ViewerError } from './error.js';
 import { Reporter } from './experience.js';
 import { Deadline } from './failover/deadline.js';
 import { Failover } from './failover/failover.js';
+import { uploadLast } from './last-upload.js';
 import { LinkMeter } from './meter.js';
 import { Playhead, SEGMENT_MS } from './playhead.js';
 import { Predictor } from './predict/predictor.js';
@@ -118,8 +119,9 @@ export class Player {
   tick(nowMs) {
     const { playhead, trace, failover } = this;
     if (this.failure) {
-      playhead.stopped = true;
       trace.cut();
+      if (!playhead.stopped && failover.supersededAt) uploadLast(trace, [failover.supersededAt, ...failover.sites.addresses], this.receiver.pass, this.#codecs);
+      playhead.stopped = true;
       return failover.connections.close(...failover.connections.all);
     }
     playhead.siteIsShortOfCpu = failover.playing?.isStrained ?? false;
@@ -187,7 +189,7 @@ export class Player {
       const nowMs = performance.now();
       if (this.receiver.take(connection, new Uint8Array(data), nowMs) || nowMs - this.#tickedAtMs >= ASLEEP_MS) this.tick(performance.now());
     };
-    const can = [...hello.can, ...(this.receiver.prefersAv1 ? ['av1'] : [])].join();
+    const can = [...hello.can, ...this.#codecs].join();
     const query = new URLSearchParams({ ticket: this.receiver.pass, hello: toBase64Url(hello.bytes), can });
     this.#dialer.open(new URL(`/v1/play?${query}`, address), signal).then(socket => {
       connection.socket = socket;
@@ -195,6 +197,10 @@ export class Player {
       socket.addEventListener('close', ended);
     }, ended);
     return connection;
+  }
+
+  get #codecs() {
+    return this.receiver.prefersAv1 ? ['av1'] : [];
   }
 
   /** @param {number} nowMs */

@@ -3,7 +3,6 @@ import { encodeChunk, encodeUpload } from './encode.js';
 import { sha256 } from './proofs.js';
 
 /** @import { Bytes } from './bytes.js' */
-/** @import { Connection } from './connection.js' */
 
 const SAMPLE_MS = 50;
 const CHUNK_SAMPLES = 40;
@@ -58,7 +57,7 @@ export class Trace {
     if (this.#samples.length > 0) this.#queue(encodeChunk(this.viewing, this.#number++, this.#samples.splice(0)), MAX_WAITING_BYTES);
   }
 
-  /** @param {Connection} connection @param {number} nowMs */
+  /** @param {{hello: object, send: (bytes: Bytes) => void}} connection @param {number} nowMs */
   upload(connection, nowMs) {
     for (const entry of this.#waiting.slice(0, IN_FLIGHT)) {
       if (!entry.key || (entry.sentAfter === connection.hello && nowMs < entry.dueMs)) continue;

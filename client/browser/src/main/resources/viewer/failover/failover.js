@@ -27,6 +27,9 @@ export class Failover {
 
   /** @type {ViewerError | undefined} why play must stop for good */
   verdict;
+
+  /** The site that has told the player of a rival that wins, if any. */
+  supersededAt = '';
   #deadline;
   #voluntaryMoves;
   #policy;
@@ -168,6 +171,7 @@ export class Failover {
     const beaten = playing === loser || (playing.cutOffSinceMs < nowMs && winningCounter > playing.hello.counter);
     if (this.rivalry.established && beaten) {
       this.verdict = new ViewerError('watching-elsewhere', "A newer player has this viewer's seat.");
+      this.supersededAt = loser.address;
       this.connections.close(loser);
     } else if (!this.rivalry.established && winningCounter >= loser.hello.counter) {
       this.connections.counters.pass(winningCounter);

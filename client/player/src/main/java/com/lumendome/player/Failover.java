@@ -11,6 +11,7 @@ import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Slowness;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,7 @@ final class Failover {
   private long servedAtUs = Long.MAX_VALUE;
   private @Nullable String lastFailure;
   private @Nullable PlayerException verdict;
+  private List<String> supersededAt = List.of();
 
   Failover(PlayerConfig config, Connections.Opener opener, Deadline deadline, Randomness random) {
     this.deadline = deadline;
@@ -171,6 +173,11 @@ final class Failover {
         && policy.motive() == Motive.NONE) {
       moves.invite(target, nowUs);
     }
+  }
+
+  /** The site that has told the player of its rival is known to be well, so it comes first. */
+  Stream<String> sitesForLastUpload(long nowUs) {
+    return Stream.concat(supersededAt.stream(), sites.ranked(it -> false, nowUs).stream());
   }
 
   Rivalry rivalry() {
@@ -399,6 +406,7 @@ final class Failover {
             || (playing.cutOffForUs(nowUs) > 0 && goodbye.counter() > playing.hello.counter());
     if (rival && established && beaten) {
       verdict = new PlayerException(PlayerException.Kind.SUPERSEDED, goodbye.cause());
+      supersededAt = List.of(connection.address);
       connections.close(connection);
     } else if (rival && !established && goodbye.counter() >= connection.hello.counter()) {
       connections.counters().pass(goodbye.counter());

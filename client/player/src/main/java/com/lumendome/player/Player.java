@@ -67,6 +67,9 @@ public final class Player {
   /** Null unless the player has yet to learn its home. */
   private @Nullable HomeSearch homeSearch;
 
+  /** Null unless another player of the viewer has stopped this one. */
+  private @Nullable LastUpload lastUpload;
+
   /** Until then it dials nobody, since a site has said that the ticket is not open yet. */
   private long earlyUntilUs = Long.MIN_VALUE;
 
@@ -123,6 +126,9 @@ public final class Player {
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
   public void tick(long nowUs) {
+    if (lastUpload != null) {
+      lastUpload.tick(nowUs);
+    }
     if (closed) {
       return;
     }
@@ -163,6 +169,10 @@ public final class Player {
     PlayerException failure = failover.search(nowUs);
     if (failure != null) {
       close();
+      if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
+        lastUpload = new LastUpload(failover.sitesForLastUpload(nowUs), uploader, new Opener());
+        lastUpload.tick(nowUs);
+      }
       if (!leaving) {
         listener.failed(failure);
       }
@@ -238,6 +248,9 @@ public final class Player {
 
   /** Whether sites have confirmed all that {@link #leave} has sent, or never will. */
   public boolean hasLeft() {
+    if (lastUpload != null) {
+      return lastUpload.isOver();
+    }
     return closed || (uploader.pending() == 0 && reporter.isDone());
   }
 
@@ -314,6 +327,11 @@ public final class Player {
 
   /** Takes a message, with the time at which its last byte arrived. */
   public void receive(Dialer.Connection socket, SiteMessage message, long nowUs) {
+    if (lastUpload != null) {
+      lastUpload.receive(socket, message, nowUs).ifPresent(chunk -> listener.saved(chunk, nowUs));
+      tick(nowUs);
+      return;
+    }
     if (!buffer.knowsShow() && takesBeforeWelcome(socket, message, nowUs)) {
       tick(nowUs);
       return;
@@ -350,6 +368,9 @@ public final class Player {
       tick(nowUs);
     } else if (homeSearch != null) {
       homeSearch.closed(socket);
+      tick(nowUs);
+    } else if (lastUpload != null) {
+      lastUpload.closed(socket);
       tick(nowUs);
     }
   }
@@ -434,6 +455,9 @@ public final class Player {
 
   private void hangUp() {
     failover.close();
+    if (lastUpload != null) {
+      lastUpload.close();
+    }
     if (homeSearch != null) {
       homeSearch.close();
     }

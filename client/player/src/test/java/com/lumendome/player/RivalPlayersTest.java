@@ -3,6 +3,7 @@ package com.lumendome.player;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.player.PlayerRig.Socket;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
@@ -146,6 +147,40 @@ class RivalPlayersTest {
     assertThat(rig.failures).isEmpty();
     assertThat(other.hello.counter()).isLessThan(RIVAL.counter());
     assertThat(other.sent(Upload.class)).isNotEmpty();
+  }
+
+  @Test
+  void aSupersededPlayerSavesTheEndOfItsTraceOnAStandby() {
+    home.say(RIVAL);
+    assertThat(rig.failures).hasSize(1);
+    assertThat(rig.player.hasLeft()).isFalse();
+    Socket standby = rig.standbys.getLast().standBy();
+    assertThat(standby.address).isEqualTo("home");
+    assertThat(standby.sent(Upload.class))
+        .flatMap(it -> TraceChunk.decode(it.chunk()).samples())
+        .anyMatch(it -> it.mediaMs() >= 950);
+
+    for (Upload upload : standby.sent(Upload.class)) {
+      standby.say(new Receipt(Digest.of(upload.chunk()), Outcome.SAVED));
+    }
+    assertThat(rig.saved).hasSameSizeAs(standby.sent);
+    assertThat(rig.player.hasLeft()).isTrue();
+    rig.runTo(30_000);
+    assertThat(rig.standbys).containsExactly(standby).noneMatch(it -> it.open);
+    assertThat(rig.sockets).containsExactly(home);
+  }
+
+  @Test
+  void itTriesEachSiteOnceForThat() {
+    home.say(RIVAL);
+    rig.runTo(30_000);
+
+    assertThat(rig.standbys)
+        .noneMatch(it -> it.open)
+        .map(it -> it.address)
+        .containsExactly("home", "alias");
+    assertThat(rig.player.hasLeft()).isTrue();
+    assertThat(rig.player.stats().pendingChunks()).isOne();
   }
 
   @Test

@@ -62,6 +62,8 @@ public enum Ability {
 
   /** The client skips padding. */
   PADDING,
+  /** The client uploads on a standby, and the site answers there. */
+  UPLOAD,
   ;
 
   public String word() {

@@ -442,6 +442,7 @@ class BrowserViewerIT {
       second.find("#show-figures").click();
       browser.awaitText("#error", "^You are watching somewhere else");
       second.awaitText(tile(STAGE_TILE), "5");
+      browser.awaitText("#saved", "^(\\d+) of \\1$");
 
       browser.find("#error-action").click();
       second.awaitText("#error", "^You are watching somewhere else");

@@ -301,7 +301,7 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.pose(look.pose(), nowUs);
     }
     publish(nowUs);
-    if (finishing && (player.hasLeft() || failure != null)) {
+    if (finishing && player.hasLeft()) {
       saved.countDown();
     }
   }

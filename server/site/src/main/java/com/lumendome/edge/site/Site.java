@@ -221,6 +221,8 @@ public final class Site implements PeerMachine {
         if (standbys.start(session, nowUs)) {
           arrivals.start(session.followedBy(hello, nowUs), draining, nowUs);
         }
+      } else if (message instanceof Upload(byte[] chunk) && session.hello.can(Ability.UPLOAD)) {
+        traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
       } else {
         standbys.receive(session, message, nowUs);
       }

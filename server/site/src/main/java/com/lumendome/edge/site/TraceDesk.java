@@ -4,6 +4,7 @@ import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.UploadAllowance;
 import com.lumendome.media.Digest;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.CrowdMap;
 import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Receipt;
@@ -24,7 +25,7 @@ final class TraceDesk {
     session.uploads();
     Digest key = Digest.of(chunk);
     if (!allowance.start(chunk.length, nowUs)) {
-      session.outbox.addNotice(new Receipt(key, Outcome.RETRY));
+      answer(session, new Receipt(key, Outcome.RETRY));
       return;
     }
     relay.upload(
@@ -33,7 +34,7 @@ final class TraceDesk {
         chunk,
         result -> {
           allowance.finish(result == UploadResult.SAVED ? chunk.length : 0);
-          session.outbox.addNotice(new Receipt(key, outcome(result)));
+          answer(session, new Receipt(key, outcome(result)));
         },
         nowUs);
   }
@@ -54,6 +55,15 @@ final class TraceDesk {
           stream.session.outbox.addNotice(new CrowdMap(segment, map));
         }
       }
+    }
+  }
+
+  /** A standby has no bursts for its receipts to go with. */
+  private static void answer(Session session, Receipt receipt) {
+    if (!session.hello.can(Ability.STANDBY)) {
+      session.outbox.addNotice(receipt);
+    } else if (session.open()) {
+      session.outbox.sendNow(receipt);
     }
   }
 

@@ -9,7 +9,9 @@ import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.Standbys;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Hello.Need;
@@ -52,6 +54,19 @@ class StandbysTest {
     assertThat(playing.closed).isFalse();
     assertThat(rig.site.status().viewers()).isEqualTo(1);
     assertThat(rig.site.status().standbys()).isEqualTo(1);
+  }
+
+  @Test
+  void aStandbyCanSaveATraceWhileAnotherPlayerOfItsViewerPlays() {
+    SiteRig.Viewer playing = rig.join("ann", Need.NEWCOMER);
+    byte[] chunk = new TraceChunk(1, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode();
+    Client standby = new Client("ann", STAND_BY.and(Ability.UPLOAD));
+    standby.say(new ViewerMessage.Upload(chunk));
+    rig.run(500);
+
+    assertThat(standby.got)
+        .endsWith(new SiteMessage.Receipt(Digest.of(chunk), SiteMessage.Outcome.SAVED));
+    assertThat(playing.closed).isFalse();
   }
 
   @Test
