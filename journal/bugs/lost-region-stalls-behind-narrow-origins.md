@@ -1,6 +1,6 @@
 # Viewers who lose their region stall behind narrow origins
 
-**Fixed** in part in 0.6.0, and all but wholly, at the size that first failed, in 0.6.1. **Found by** simulating [the next target](../next-target.md).
+**Fixed** in part in 0.6.0, and at the size that first failed in 0.6.1. **Found by** simulating [the next target](../next-target.md).
 
 **How it shows.** On-demand viewers fail over to sites that do not hold their shows. With 20 Mbps of origin for each site, 2,471 such viewers stalled for 193 s in all, and resumed after up to 7.0 s. With the base layers placed at their owners, the stalls came to 4.7 s, and the slowest resumed after 4.1 s. With origins of no limit, nobody stalled.
 
@@ -27,6 +27,7 @@ So the rules for slow, busy and dead owners hold for it, it fetches what it lack
 | A refusal does not keep others from what a site has, and a share is 0.2 s of the origins' rate, not 0.5 | 0.6 | 2.2 |
 | An owner's own fetch of a catalog goes through owners too | 0 | 2.1 |
 | A later build, with other fixes to sites and players | 0.07 | 2.1 |
+| Due base layers go [by their deadlines](due-base-layer-is-fetched-in-background.md) and [in stripes](busy-far-origin-gets-no-stripes.md) | 0 | 2.1 |
 
 - Catalogs, of 230 kB each, were two thirds of the urgent bytes that the origins sent. They had no owner, since only an origin can say that a show is gone. That now holds only while the origins are wide, or have denied the show. The control log tells every site of an unpublished show anyway.
 - Warm sites had never seen a queue, and all their requests left before a ping could show one.
@@ -37,6 +38,6 @@ With a patch that gave the sites what placement would have, nobody stalled even 
 
 **Cost.** `worst5_db` falls from 31.3 to 29.9, probably because viewers who stalled now play the base layer. Behind narrow origins, a show that was deleted from the origins' folders by hand can still be opened from another site's copy.
 
-**Limits.** If no living site has the show, the origins must still carry all that the owners lack. Sharp tiles are not fetched this way, so these viewers' picture stays blurred.
+**Limits.** All these runs have one seed, and the 0.07 s were not traced, so chance may have ended them. If no living site has the show, the origins must still carry all that the owners lack. Sharp tiles are not fetched this way, so these viewers' picture stays blurred.
 
 **Test.** `LostRegionFillTest`, and eight in `ThroughOwnersTest`.

@@ -36,6 +36,7 @@ One run on six cores stalled for 0.3 s in all. Only the first site's four viewer
 
 One at a time probably leaves the link idle for each request's round trips. Pacing halves the stalls at best, and an error of 15% in the rate makes them far worse, so none of it was kept. Even origins that know their rate stalled for over 0.05 s in 19 of 32 seeds. With twice the base layers' rate and no `link_mbps`, 5 of 32 seeds did, for up to 0.7 s.
 [Renewing stale deadlines](fetch-keeps-stale-deadline.md) cannot help, since these origins have no queue.
+[Asking by deadline at a start](due-base-layer-is-fetched-in-background.md) and [stripes](busy-far-origin-gets-no-stripes.md) changed none of 16 seeds, with or without `link_mbps`.
 
 **Not tried.** A site could keep what has come of an answer that it gives up. An origin could learn its rate from the delays that sites see.
 

@@ -46,6 +46,12 @@ The versions took turns on a virtual machine of 32 cores. The columns of times a
 **At the viewer, the limit of 100 ms is missed in six runs of nine.** Those runs had no probe. In two probed failovers with the heap's and the priority's fixes, 11 regrants were slow. In 9 the largest part was the crowd's, which sent the bid or read the answer up to 62 ms late, mostly as all its viewers left at the run's end. In the other 2 it was the viewer's emulated link.
 In a probed `full-site-crash` those counts were 61 and 9 of 70, nearly all just after the crash. The slowest took 195 ms, of which 73 passed before the crowd sent the bid, 29 in the site, and 75 between the site's write and the crowd's read. `lone-viewers` was not probed. The measure still includes the crowd's lateness.
 
+**A second reading of the timers** confirms that the crowd's lateness is in the measure, but not that it is the only cause.
+- The site's timer stops when the answer is in the socket. The probe gives all the time from there to the crowd, though it includes the site's send buffer and its link's queue. Only the late sending is certainly the crowd's, and without it the slowest regrant still took 122 ms.
+- The wait on the viewer's link is a wait behind bytes that the site chose to send.
+- The probe names each regrant's largest part, and does not say whether the rest fits in 100 ms.
+- In two of the fixed failovers the site alone took 92 and 93 ms, against 106 and 108 at the viewer.
+
 Edges of two cores are late by themselves, and nothing here changes that.
 
 **Cost.** Such an edge takes 0.4 to 0.8 GB more in these scenarios, and 1.1 GB more early in `full-site`. After a crash, the last viewers' first grants come 0.1 to 0.3 s later; their base layer does not wait.
