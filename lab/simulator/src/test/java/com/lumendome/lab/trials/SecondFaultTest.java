@@ -7,18 +7,20 @@ import com.lumendome.lab.sim.Simulation;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of two narrow origins is gone, and then sites are cut off. */
 class SecondFaultTest {
-  /** Most draws fail, and the test ends at the first. */
-  private static final int DRAWS = 16;
+  /** About one in eight of the first schedule's fails, and the test ends there. */
+  private static final int DRAWS = 64;
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(longs = {140_005_790, 510_000_154})
   @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "base_deadline: broken")
-  void nobodyStalls(@TempDir Path folder) throws IOException {
-    Trial trial = Trial.of(140_005_790);
+  void nobodyStalls(long seed, @TempDir Path folder) throws IOException {
+    Trial trial = Trial.of(seed);
     Assets assets = new Assets();
 
     for (int draw = 0; draw < DRAWS; draw++) {
