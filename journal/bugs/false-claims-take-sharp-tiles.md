@@ -8,6 +8,12 @@
 The measurement began 14 s after the crowd came. Until then the price is above its moving average, so the auction reads nothing ahead. It then fills the crowd's buffers from 4 to about 85%, within the time that was measured.
 With nobody reconnecting, the crowd kept 81 and 88%. With the reconnections beginning 42 s after the crowd came, it kept 94 and 101%. These are two real runs each.
 
+**Two changes to that filling were tried, and neither was kept.** Unchanged, four real runs kept 77, 69, 72 and 75%.
+- Filling could take only 15% of what is left for sharp tiles, and not 37%. Three real runs kept 79, 71 and 72%, which is within the noise.
+- The guess was that the auction's slowly learned idea of a usual picture makes a steady price seem to rise, so that correction was bounded by the present picture. In virtual time this left buffers empty until 16 s, and the share fell from 107 to 90%.
+
+In virtual time and at full size, the same crowd keeps 107% beside the 21, and 110% alone. It loses a fifth for two seconds, and then next to nothing. So the shortfall seems to need the light show's heavy heads.
+
 **Why false claims must be served.**
 
 1. Take a full site for 20, whose neighbor for 20 is well and hears nobody. Twenty viewers with valid tickets say that they cannot reach that neighbor.
