@@ -476,3 +476,14 @@ Full-size sites with the suite's viewers. On separate machines: the browser's pl
 The plan `control` had lost its deletes, because a purge while syncs do nothing tears a store's manifest, and the store then rightly refuses to start. They are back, and begin after the power cut.
 
 In two runs on four cores, with 120 and 68 viewers, all stores started again, `purge` and `viewings` held, and `traces`, `export` and `one_site` failed as they must. Neither run passed, since `base_deadline` and `recovery` failed too. Four cores are too few for eleven nodes: in the second run a store took 18 s to start, and the client itself ran up to 1.6 s late.
+
+## The whole campaign at f5b14bdd
+
+Each plan was played once, with 540 viewers on 12 cores of a machine whose other 20 were busy. The client itself ran up to 1.5 s late. Nine plans passed, `control` and `deletes` among them, and four failed:
+
+| Plan | Judge | What failed |
+|---|---|---|
+| `upkeep` | `operations` | [`warm` gave up](bugs/warm-gives-up-on-restart.md) when its site crashed |
+| `withdrawals` | `withdrawals` | Four viewers [were served](bugs/revoke-waits-for-silent-origin.md) for up to 1.2 s too long |
+| `steering` | `one_site` | One of 2,588 handovers could not be proved apart. Its bounds, 50 and 92 ms wide, overlapped by 1 ms |
+| `erasure` | `purge` | The search of the third store found no chunk at all, so it proved nothing |

@@ -131,21 +131,33 @@ class WarmIT {
 
   @Test
   void theCommandSitsOutASitesRestart() throws Exception {
+    assertThat(warmAcrossRestart(0, () -> {})).isEqualTo(3);
+  }
+
+  @Test
+  void butRevivesNoOrderThatWasCancelledMeanwhile() throws Exception {
+    assertThat(warmAcrossRestart(3, () -> lumen(0, "warm", "encore", "--cancel"))).isEqualTo(2);
+  }
+
+  /** Gives how many of three segments the site has in the end. It stops when it has two. */
+  private long warmAcrossRestart(int status, Runnable whileStopped) throws Exception {
     start(100, "");
     String show = publish("encore", 3, 1);
     Path last = folder.resolve("shows/" + show + "/2/5.pack");
     Path aside = Files.move(last, folder.resolve("aside"));
     Files.createSymbolicLink(last, folder.resolve("later"));
     CompletableFuture<String> warm =
-        CompletableFuture.supplyAsync(() -> lumen(0, "warm", "encore"), Thread::startVirtualThread);
+        CompletableFuture.supplyAsync(
+            () -> lumen(status, "warm", "encore"), Thread::startVirtualThread);
     await().atMost(WAIT).until(() -> segments(show) == 2);
 
     started.removeLast().close();
+    whileStopped.run();
     Files.move(aside, folder.resolve("later"));
     startSite();
 
-    assertThat(warm.get()).contains("1 of 1 sites hold the show");
-    assertThat(segments(show)).isEqualTo(3);
+    warm.get();
+    return segments(show);
   }
 
   @Test

@@ -44,7 +44,6 @@ public final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Ticket.checkViewer(viewer);
     ClusterFile cluster = clusterFile.readOrLastGood();
-    AccessClient.requireUpgradedOrigins(cluster);
     try (ControlClient log = new ControlClient(cluster)) {
       List<String> keys =
           show == null

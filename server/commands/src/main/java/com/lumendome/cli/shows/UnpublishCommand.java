@@ -55,7 +55,6 @@ public final class UnpublishCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.readOrLastGood();
-    AccessClient.requireUpgradedOrigins(cluster);
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {

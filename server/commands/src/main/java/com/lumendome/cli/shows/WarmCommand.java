@@ -68,6 +68,10 @@ public final class WarmCommand implements Callable<Integer> {
       return Boolean.TRUE.equals(lacksRoom);
     }
 
+    boolean goesOnWith(WarmOrder order) {
+      return id.equals(order.show()) && (Boolean.TRUE.equals(underWay) || percent == 100);
+    }
+
     String state() {
       if (hindrance != null) {
         return isUnmet() ? "no room" : Excerpt.of(hindrance);
@@ -260,7 +264,6 @@ public final class WarmCommand implements Callable<Integer> {
 
   private int warmAll(
       OperatorClient client, List<Member> sites, WarmOrder order, List<String> wanted) {
-    String path = path(order, "");
     Map<String, Integer> done = new ConcurrentHashMap<>();
     List<NodePoll.Answer<List<String>>> answers;
     try (Progress progress = new Progress("Warming")) {
@@ -276,7 +279,7 @@ public final class WarmCommand implements Callable<Integer> {
                 warm(
                     client,
                     site,
-                    path,
+                    order,
                     state -> {
                       done.put(site, state.done());
                       progress.show(
@@ -350,7 +353,7 @@ public final class WarmCommand implements Callable<Integer> {
     }
   }
 
-  private void warm(OperatorClient client, String site, String path, Consumer<Warming> watcher)
+  private void warm(OperatorClient client, String site, WarmOrder order, Consumer<Warming> watcher)
       throws IOException, InterruptedException {
     // At a low rate, one segment takes long.
     Duration stall =
@@ -362,7 +365,13 @@ public final class WarmCommand implements Callable<Integer> {
     while (true) {
       Warming state;
       try {
-        state = client.post(site, path, Map.of(), Warming.class);
+        // Asking would start anew an order that was cancelled while the site was away.
+        if (done >= 0
+            && !hasCatalog
+            && held(client, site).stream().noneMatch(it -> it.goesOnWith(order))) {
+          throw new IOException(site + " is back, but has not gone on with the order");
+        }
+        state = client.post(site, path(order, ""), Map.of(), Warming.class);
       } catch (HttpError e) {
         // Once the site has the show's catalog, it sits out throttling by itself.
         if (e.status() != 503 || hasCatalog || System.nanoTime() - movedNs > STALL.toNanos()) {

@@ -28,8 +28,6 @@ import java.util.stream.Stream;
 
 /** Asks the origins and sites, for the operator, what they have from the control log. */
 public record AccessClient(ClusterFile cluster, OperatorClient client) {
-  private static final Duration OLD_ORIGIN_WAIT = Duration.ofSeconds(2);
-
   /**
    * How far a committed change has got among the origins and sites.
    *
@@ -78,32 +76,6 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     public boolean mayHaveTickets(String keyId) {
       return signerOf(keyId).isPresent()
           || originTime.map(now -> now.getEpochSecond() < lastExpiryS(keyId)).orElse(true);
-    }
-  }
-
-  /**
-   * Call it before a revocation or an unpublishing. An origin of the earlier release would go on
-   * selling tickets that are dead from the start. A silent origin holds the change up only briefly.
-   */
-  public static void requireUpgradedOrigins(ClusterFile cluster) throws IOException {
-    try (OperatorClient quick = new OperatorClient(cluster, OLD_ORIGIN_WAIT)) {
-      for (NodePoll.Answer<Boolean> answer :
-          NodePoll.ask(cluster.origins(), origin -> isOld(quick, origin))) {
-        if (Boolean.TRUE.equals(answer.value())) {
-          throw new IOException(
-              answer.node().id()
-                  + " has not been upgraded yet. Nothing was changed; repeat this once every origin has been");
-        }
-      }
-    }
-  }
-
-  private static boolean isOld(OperatorClient client, String origin) throws IOException {
-    try {
-      client.get(origin, AccessRoutes.SUMMARY_PATH, Summary.class);
-      return false;
-    } catch (HttpError e) {
-      return e.status() == 404;
     }
   }
 
