@@ -185,11 +185,15 @@ final class Admission {
    * Gives a viewer the place that the site holds for it, on its old ground. It needs no vacancy,
    * but only room beside the base layers in use, which a failover or a silent machine may have
    * taken.
+   *
+   * @param moves whether it leaves an idle connection at a sibling, as others may with it. To
+   *     anybody else those are no room, since their viewers may play on
    */
-  boolean readmit(AdmissionState held) {
+  boolean readmit(AdmissionState held, boolean moves) {
     double rate = held.baseBytesPerSecond;
     double theirs = Math.min(siblingsTurns(rate), atSiblings.unheard().baseRate());
-    if (isOverworked() || !fits(rate + theirs - atSiblings.idle().baseRate())) {
+    double unused = (moves ? atSiblings.idle() : atSiblings.kept()).baseRate();
+    if (isOverworked() || !fits(rate + theirs - unused)) {
       return false;
     }
     book(held);

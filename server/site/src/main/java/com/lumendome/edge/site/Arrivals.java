@@ -121,7 +121,10 @@ final class Arrivals {
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
     AdmissionState held = draining ? null : placeHeldFor(session, rate, nowUs);
-    AdmissionState place = held != null && admission.readmit(held) ? held : null;
+    AdmissionState place =
+        held != null && admission.readmit(held, siblings.isIdleAtSibling(session.viewer.hashCode()))
+            ? held
+            : null;
     boolean promised = session.hello.can(Ability.INVITED);
     if (place == null
         && line.letsPass(session.viewer, rate, nowUs)

@@ -24,11 +24,13 @@ final class PlaceList {
 
   /** What a place's viewer does at that machine. */
   enum Use {
-    /** It is silent, has no connection, or has been asked to leave. */
+    /** It is silent, or has been asked to leave. */
     IDLE,
     /** It takes the base layer, and may be bidding elsewhere. */
     ASKING,
-    BIDDING
+    BIDDING,
+    /** It has no connection, so it cannot take up its base layer without asking. */
+    KEPT
   }
 
   /**
@@ -76,9 +78,9 @@ final class PlaceList {
     return at < packed.length && packed[at] >> Integer.SIZE == viewer ? unpack(packed[at]) : null;
   }
 
-  boolean hasBidding(int viewer) {
+  boolean has(int viewer, Use use) {
     Place place = find(viewer);
-    return place != null && place.use == Use.BIDDING;
+    return place != null && place.use == use;
   }
 
   private static long pack(Place place) {

@@ -42,13 +42,14 @@ final class SiblingPlaces {
     }
   }
 
-  private record Word(PlaceList list, long atUs, Sum all, Sum idle, int unconfirmed) {
+  private record Word(PlaceList list, long atUs, Sum all, Sum idle, Sum kept, int unconfirmed) {
     Word(PlaceList list, long atUs) {
       this(
           list,
           atUs,
           Sum.of(list.places()),
-          Sum.of(list.places().filter(it -> it.use() == Use.IDLE)),
+          Sum.of(list.places().filter(it -> it.use() == Use.IDLE || it.use() == Use.KEPT)),
+          Sum.of(list.places().filter(it -> it.use() == Use.KEPT)),
           (int) list.places().filter(it -> it.ground() == Ground.UNCONFIRMED).count());
     }
   }
@@ -57,12 +58,13 @@ final class SiblingPlaces {
    * What the siblings' words add to the totals of a {@link LinkShare}.
    *
    * @param idle the part of those totals that is not in use
+   * @param kept the part of that which has no connection
    * @param unconfirmed how many in those totals are {@link Ground#UNCONFIRMED}
    * @param unheard the places at silent machines, which are not in those totals
    * @param beyondFloors the part of their base rate for which no floor is set aside
    */
-  record Count(Sum idle, int unconfirmed, Sum unheard, double beyondFloors) {
-    static final Count NONE = new Count(Sum.NONE, 0, Sum.NONE, 0);
+  record Count(Sum idle, Sum kept, int unconfirmed, Sum unheard, double beyondFloors) {
+    static final Count NONE = new Count(Sum.NONE, Sum.NONE, 0, Sum.NONE, 0);
   }
 
   private final Peers peers;
@@ -92,6 +94,7 @@ final class SiblingPlaces {
   Count count(LinkShare share) {
     silentFloors = share.silentFloors();
     Sum idle = Sum.NONE;
+    Sum kept = Sum.NONE;
     int unconfirmed = 0;
     Sum unheard = Sum.NONE;
     double beyondFloors = 0;
@@ -100,6 +103,7 @@ final class SiblingPlaces {
       Double floor = silentFloors.get(each.getKey());
       if (floor == null) {
         idle = idle.plus(word.idle);
+        kept = kept.plus(word.kept);
         unconfirmed += word.unconfirmed;
       } else {
         double carried = floor * LinkBudget.PAYLOAD_SHARE * LinkShare.MAX_BASE_SHARE;
@@ -107,7 +111,7 @@ final class SiblingPlaces {
         beyondFloors += Math.max(0, word.all.baseRate - carried);
       }
     }
-    return new Count(idle, unconfirmed, unheard, beyondFloors);
+    return new Count(idle, kept, unconfirmed, unheard, beyondFloors);
   }
 
   boolean isDue(long nowUs) {
@@ -144,8 +148,12 @@ final class SiblingPlaces {
     return null;
   }
 
+  boolean isIdleAtSibling(int viewer) {
+    return lists(false).anyMatch(list -> list.has(viewer, Use.IDLE));
+  }
+
   boolean bidsAtSibling(int viewer) {
-    return lists(false).anyMatch(list -> list.hasBidding(viewer));
+    return lists(false).anyMatch(list -> list.has(viewer, Use.BIDDING));
   }
 
   boolean isAtSilentSibling(int viewer) {
@@ -166,7 +174,7 @@ final class SiblingPlaces {
     Stream<Place> left =
         word.list
             .places()
-            .filter(it -> !own.hasBidding(it.viewer()) && !bidsAtSibling(it.viewer()))
+            .filter(it -> !own.has(it.viewer(), Use.BIDDING) && !bidsAtSibling(it.viewer()))
             .filter(it -> !watch.servedByAnotherSite(it.viewer()))
             // Nobody knows any more whether they bid there, or are idle.
             .map(it -> new Place(it.viewer(), it.ground(), Use.ASKING, it.baseRate()));
@@ -175,13 +183,12 @@ final class SiblingPlaces {
 
   private static Place placeOf(Session session, long nowUs) {
     boolean idle =
-        !session.open()
-            || session.askedToLeave()
-            || session.clock.silentUs(nowUs) >= OwnCondition.UNHEARD_US;
+        session.askedToLeave() || session.clock.silentUs(nowUs) >= OwnCondition.UNHEARD_US;
+    Use use = idle ? Use.IDLE : session.bid() == null ? Use.ASKING : Use.BIDDING;
     return new Place(
         session.viewer.hashCode(),
         session.place().ground,
-        idle ? Use.IDLE : session.bid() == null ? Use.ASKING : Use.BIDDING,
+        session.open() ? use : Use.KEPT,
         session.place().baseBytesPerSecond);
   }
 }

@@ -131,7 +131,7 @@ class SiblingsViewersTest {
     rig.run(4_500);
     assertThat(told.getLast().viewers()).isEqualTo(full);
     byte[] list = rig.toNeighbors.stream().filter(PlaceList::handles).toList().getLast();
-    assertThat(PlaceList.decode(list).places().filter(it -> it.use() == Use.IDLE))
+    assertThat(PlaceList.decode(list).places().filter(it -> it.use() == Use.KEPT))
         .extracting(PlaceList.Place::viewer)
         .containsExactly("ann".hashCode());
 
@@ -142,21 +142,49 @@ class SiblingsViewersTest {
 
   /** A second copy of a base layer that is in use would overfill the link. */
   @ParameterizedTest
-  @CsvSource({"IDLE, ann, 1", "IDLE, bob, 0", "ASKING, ann, 0", "BIDDING, ann, 0"})
+  @CsvSource({
+    "IDLE, ann, 1",
+    "IDLE, bob, 0",
+    "KEPT, ann, 1",
+    "KEPT, bob, 0",
+    "ASKING, ann, 0",
+    "BIDDING, ann, 0"
+  })
   void onAFullLinkOnlyItsOwnViewerTakesUpAnIdlePlace(Use use, String comer, int admitted) {
-    int most =
-        (int)
-            (SiteRig.WIRE_BYTES_PER_SECOND
-                * LinkBudget.PAYLOAD_SHARE
-                * LinkShare.MAX_BASE_SHARE
-                / SiteRig.BASE_RATE);
-    rig.shareLink(new LinkDemand(most, most * SiteRig.BASE_RATE, 0), Map.of());
+    siblingFillsLinkAnd(0);
     rig.siblingHolds(use, "ann");
     rig.run(25);
 
     rig.join(comer, Hello.Need.LAST_RESORT);
 
     assertThat(rig.site.viewers()).isEqualTo(admitted);
+  }
+
+  @Test
+  void oneWhoWaitsWithAPlaceDoesNotTakeTheRoomOfOneWhoIsSilent() {
+    siblingFillsLinkAnd(1);
+    Stream<PlaceList.Place> places =
+        Stream.of(
+            new PlaceList.Place("ann".hashCode(), Ground.RESIDENT, Use.KEPT, SiteRig.BASE_RATE),
+            new PlaceList.Place("bob".hashCode(), Ground.RESIDENT, Use.IDLE, SiteRig.BASE_RATE));
+    rig.site.siblings(List.of("sibling"));
+    rig.site.receive("sibling", PlaceList.of(places).encode(), rig.nowUs);
+    rig.run(25);
+
+    rig.join("ann", Hello.Need.LAST_RESORT);
+
+    assertThat(rig.site.viewers()).isZero();
+  }
+
+  private void siblingFillsLinkAnd(int morePlaces) {
+    int most =
+        morePlaces
+            + (int)
+                (SiteRig.WIRE_BYTES_PER_SECOND
+                    * LinkBudget.PAYLOAD_SHARE
+                    * LinkShare.MAX_BASE_SHARE
+                    / SiteRig.BASE_RATE);
+    rig.shareLink(new LinkDemand(most, most * SiteRig.BASE_RATE, 0), Map.of());
   }
 
   @Test
