@@ -11,6 +11,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.files.Folders;
@@ -122,6 +123,27 @@ class TwinsIT {
           () ->
               assertThat(soldClaims())
                   .contains(first.getFileName().toString(), second.getFileName().toString()));
+    }
+  }
+
+  @Test
+  void theMarkToStandAloneEndsItsWaitUnasked() throws Exception {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      ffmpeg(PLAIN_FILM);
+      Path plain = showFolder(publish(0));
+      Path twin = showFolder(publish(0, "--codec=av1"));
+      Files.move(plain, folder.resolve("aside"));
+      club.start("registrar1", "registrar2", "registrar3", "origin1");
+      Origins.awaitCatalogue(club.node("origin1"));
+      assertThat(club.lumen(0, "shows")).contains("waits for its twin");
+
+      Files.createFile(twin.resolve("av1-only"));
+
+      try (ControlClient log = new ControlClient(club.cluster())) {
+        soon(
+            () ->
+                assertThat(new CatalogueClient(log).named("encore")).anyMatch(ShowEntry::sellable));
+      }
     }
   }
 

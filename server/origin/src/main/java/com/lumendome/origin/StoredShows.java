@@ -276,7 +276,7 @@ final class StoredShows {
       return true;
     }
     return reading(folder)
-        .map(last -> last.whole == null || last.failed)
+        .map(last -> last.whole == null || last.failed || waitsForH264(last))
         .orElse(!storage.isBucket() || show.copies().isEmpty() || !folder.equals(show.folder()));
   }
 
