@@ -43,6 +43,8 @@ That run was not kept, so 48 were simulated: a link of 50 Mbps falls to 0.5 at 1
 
 So the schedule's 3.5 s do ride out a short fall. The two exceptions fall at 1.5 s with a round trip of 200 ms, when TCP has had few round trips to open its window. A long fall stalls because the promise counts on a full buffer, while the auction fills the rest of it only when sharp tiles are cheap.
 
+An independent model tester showed it on real processes too. After three quick seeks, an idle site had sent only 4.6 s ahead, so a dropout of 7 s stalled for 2.5.
+
 **Attempt.** The second row was not kept. It still breaks the promise, and it leaves the auction no buffer to draw on when a firework turns the crowd. A [larger buffer with a cushion](../base-cushion.md) did better, but harmed sites that are short of CPU or disk.
 
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

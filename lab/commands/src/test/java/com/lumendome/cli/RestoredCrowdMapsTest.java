@@ -35,12 +35,12 @@ class RestoredCrowdMapsTest {
       String wide = Files.readString(club.file());
       Files.writeString(club.file(), wide.replaceFirst("(crowd_map_viewers:).*", "$1 agreed-"));
       club.start(STORES);
-      save(club, "ann", 0);
-      save(club, "agreed-bob", 0);
+      save(club, SHOW, "ann", 0);
+      save(club, SHOW, "agreed-bob", 0);
       club.stop(STORES);
       Files.writeString(club.file(), wide);
       club.start(STORES);
-      save(club, "ann", 1);
+      save(club, SHOW, "ann", 1);
 
       for (int round = 0; round < 2; round++) {
         soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(traces +ready.*){3}"));
@@ -62,10 +62,10 @@ class RestoredCrowdMapsTest {
     }
   }
 
-  private static void save(InProcessCluster club, String viewer, int number) {
+  static void save(InProcessCluster club, Digest show, String viewer, int number) {
     TraceChunk.Sample sample = new TraceChunk.Sample(number * 1_000, new Pose(0, 0));
     Entry chunk =
-        new Entry.Chunk(SHOW, viewer, new TraceChunk(7, number, List.of(sample)).encode());
+        new Entry.Chunk(show, viewer, new TraceChunk(7, number, List.of(sample)).encode());
     try (OperatorClient client = new OperatorClient(club.cluster(), Duration.ofSeconds(10))) {
       soon(() -> client.call("traces1", "POST", TraceServer.RESTORE_PATH, chunk.encode()));
     }

@@ -106,7 +106,7 @@ class TraceBackupsTest {
   }
 
   /** A store keeps a large file in reserve, which it makes again. */
-  private static void copy(Path from, Path to) throws IOException {
+  static void copy(Path from, Path to) throws IOException {
     FileUtils.copyDirectory(from.toFile(), to.toFile(), file -> file.length() < 10_000_000);
   }
 }

@@ -1,0 +1,105 @@
+package com.lumendome.cli;
+
+import static com.lumendome.cli.InProcessCluster.soon;
+import static com.lumendome.cli.RestoredCrowdMapsTest.save;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.media.Digest;
+import com.lumendome.testing.KnownBug;
+import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.server.DeleteRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** All three stores start on copies of their folders from before a delete. */
+class RestoredFoldersTest {
+  private static final String[] STORES = {"traces1", "traces2", "traces3"};
+  private static final Digest SHOW = Digest.of(new byte[] {1});
+  private static final Digest OTHER_SHOW = Digest.of(new byte[] {2});
+
+  @TempDir Path folder;
+  private InProcessCluster club;
+  private TraceClient client;
+
+  @BeforeEach
+  void saveAndCopyFolders() throws IOException {
+    club = new InProcessCluster(folder, 1);
+    client = new TraceClient(club.cluster());
+    startStores();
+    for (String viewer : List.of("ann", "bob", "cat")) {
+      save(club, SHOW, viewer, 0);
+      save(club, OTHER_SHOW, viewer, 1);
+    }
+    club.stop(STORES);
+    for (String store : STORES) {
+      TraceBackupsTest.copy(club.cluster().dataFolder(store), folder.resolve(store));
+    }
+    startStores();
+  }
+
+  @AfterEach
+  void stop() {
+    client.close();
+    club.close();
+  }
+
+  @Test
+  @KnownBug(journal = "restored-stores-undo-delete", failsWith = "viewers in the store")
+  void aViewerStaysDeletedIfASiteKnowsOfIt() throws IOException {
+    soon(() -> client.delete(new DeleteRequest("ann", null)));
+    club.start("s1");
+    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
+
+    restartStoresOnCopies();
+
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> {
+              List<String> held = new ArrayList<>();
+              client.readStore("traces1", it -> held.add(it.viewer()));
+              assertThat(held).contains("bob");
+              assertThat(held).as("viewers in the store").doesNotContain("ann");
+            });
+  }
+
+  @Test
+  @KnownBug(
+      journal = "trace-restore-passes-deleted-show-in-restored-stores",
+      failsWith = "but was: 0")
+  void aRestoreNamesADeletedShowThatIsBack() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    soon(() -> client.deleteShow(SHOW.toString(), Instant.now()));
+    club.lumen(0, "traces backup", "--out", backup);
+
+    restartStoresOnCopies();
+
+    assertThat(club.lumen(3, "traces restore", backup, "--despite-silent-sites"))
+        .contains("with --show " + SHOW);
+  }
+
+  private void restartStoresOnCopies() throws IOException {
+    club.stop(STORES);
+    for (String store : STORES) {
+      PathUtils.deleteDirectory(club.cluster().dataFolder(store));
+      Files.move(folder.resolve(store), club.cluster().dataFolder(store));
+    }
+    startStores();
+  }
+
+  private void startStores() throws IOException {
+    club.start(STORES);
+    soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(traces +ready.*){3}"));
+  }
+}
