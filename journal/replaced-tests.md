@@ -77,7 +77,7 @@ This check is model-made too, by a model that wrote none of the changes. It read
 |---|---|
 | The checker let a showing's playhead start 100 ms late | **Restored** to 50 ms |
 | It lets a showing's viewer jump forward | Kept. To catch up is what a showing asks, the order holds, and each jump needs a stall, which is judged |
-| `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It now allows five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower. It has since been made exact, with six guests and eleven moves |
+| `SteeringStoriesTest` allowed 9 to 12 moves for 9 to 10 | Replaced. The old bound forbade the sixth of twelve viewers to move, although that makes two like sites even. It then allowed five or six guests, all but one of whom must go home, and no other move; for five that is the old bound. In one unsteered pair, the even split had a mean 0.04 dB higher and a worst 5% 0.13 dB lower. It has since been made exact, with six guests and eleven moves |
 | `RivalSessionsTest` lets two players have the base layer at sites that hear nobody | Kept. [No system can pass the old test](bugs/cut-off-sites-play-one-link.md) and keep promise 3 |
 | No test set a node's clock wrong across a revocation | **Restored,** as `WrongClocksIT` |
 
@@ -97,3 +97,15 @@ This check is model-made too, by a model that wrote none of the changes. It read
 | `WholeSiteStoriesTest` gained a story and lost it | Rightly replaced, in `SiblingsViewersTest`. It still passed, so no failure was hidden |
 | `LedgerTest` and `CrowdMapsTest` begin with chunks that a prefix had left out | Rightly replaced. The old set-up demanded [a bug](bugs/mistyped-prefix-ends-all-crowd-maps.md) |
 | The checker's start of a showing, `SteeringStoriesTest`, `RestoreHistory`, `SphereTagsTest` and the rest | As strict, or stricter |
+
+## From f5b14bdd to 6fe38c1a
+
+Another model that wrote none of the changes read them, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `RehearsalTest` has the text of 0.6.0 again | **Weaker in effect,** since [the rehearsal waits](bugs/first-rehearsal-seats-nobody.md) for what it asserts |
+| The campaign's plan `upkeep` is unchanged | **Easier in effect,** since [`warm` outlasts the crash](bugs/warm-gives-up-on-restart.md) |
+| `LostTicketStoriesTest` notes an origin's return to 0.6.0 before the sale | **Weaker,** as the product is for 3 s. It no longer notes an unsure start, which is stricter |
+| `LinkLeaseTest`'s silent machine moved to `WaitingViewersTest` | Slightly weaker. No unit test sets its base layers against a floor |
+| `DashboardNetworkIT`, `RunIT`, `SteeringStoriesTest`, `SecondFaultTest`, `InProcessCluster.soon`, the campaign's search of disks, and the rest | As strict, or stricter |

@@ -101,3 +101,14 @@ With the H.264 settings of 0.5.0, the footage scored 42.81 dB where it now score
 | 0.6.1 | 36.19 | 2.58 | 16 | 94 | 173 | 13 |
 
 Viewers were ready later in each pair. Which fix costs that is not known.
+
+The same was repeated with 6fe38c1a, on a quiet host. Every promise held, but one clearing passed the brief's 50 ms, and was not traced.
+
+| Version | `worst5_db` | Edge's cores | Edge's MB | Slowest clearing, ms | Slowest regrant, ms | Median until ready to play, ms |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 36.23 | 2.07 | 1,474 | 16 | 68 | 118 |
+| 0.6.1 | 36.23 | 2.44 | 2,624 | 54 | 79 | 114 |
+| 0.6.0 | 36.15 | 2.35 | 1,681 | 21 | 118 | 146 |
+| 0.6.1 | 36.23 | 2.19 | 2,624 | 7 | 85 | 119 |
+| 0.6.0 | 36.24 | 1.95 | 1,661 | 7 | 83 | 110 |
+| 0.6.1 | 36.24 | 2.19 | 2,612 | 7 | 96 | 111 |

@@ -10,7 +10,7 @@
 
 **Rejected.** To ask the keeper for each place would put a round trip into every join, and a machine that is cut off could admit nobody.
 
-**A failed attempt.** Applied strictly to `capacity`, that rule refused the last of 80 viewers who came at an ordinary pace. Its player then shunned that machine in a failover, and left the site. So the count has a twentieth of leeway, and the base layers have none. [A short wait](rush-passes-capacity.md) later replaced the leeway.
+**A failed attempt.** Applied strictly to `capacity`, that rule refused the last of 80 viewers who came at an ordinary pace. Its player then shunned that machine in a failover, and left the site. So the count got a twentieth of leeway, and the base layers none. [A short wait](rush-passes-capacity.md) later replaced the leeway.
 
 **Cost.** If a rush comes to one machine alone and is larger than that machine's part of the free room, the rest are refused there and try its siblings.
 

@@ -14,4 +14,4 @@
 
 **Cost.** On slow cores an edge is ready up to 1.5 s later.
 
-**Test.** `RehearsalTest`, which judges the first rehearsal again, as in 0.6.0. In cold JVMs on two cores, taken in turn, its conditions held in 4 of 8 rehearsals before and 8 of 8 after. On two cores that other work saturated, they held in 3 of 6 and 5 of 6; in that last failure the site refused stand-ins for lack of CPU.
+**Test.** `RehearsalTest`, which judges the first rehearsal again. Its text is that of 0.6.0, but the rehearsal now allows 3 s for a sale, where it looked once, at 1.5 s. In cold JVMs on two cores, taken in turn, its conditions held in 4 of 8 rehearsals before and 8 of 8 after. On two cores that other work saturated, they held in 3 of 6 and 5 of 6; in that last failure the site refused stand-ins for lack of CPU.

@@ -6,8 +6,8 @@
 
 **Cause.** After 4 s of silence `Site.review` now [keeps a viewer's place](short-outage-gives-places-away.md) for 5 s, and `Admission.demandAt` [reports it as taken](sibling-gives-kept-place-away.md). The sibling does not know whose place that is, so it refuses its owner too. Those 9 s outlast the viewer's buffer.
 
-**Fix.** Only a site of one machine keeps the place of a viewer who falls silent.
+**Fix.** Only a site of one machine kept the place of a viewer who falls silent.
 
-**Cost.** At a full site of several machines, a dropout of over 4 s can still lose a viewer its place, as in 0.6.0. To mend both, the reports would have to say whose places are kept, as [they now do](places-known-only-by-number.md).
+**Cost.** At a full site of several machines, a dropout of over 4 s could still lose a viewer its place, as in 0.6.0. To mend both, the reports had to say whose places are kept, as [they now do](places-known-only-by-number.md).
 
 **Test.** `SiblingsViewersTest.aSilentViewersPlaceIsFreeForItAtASiblingThatKnowsNoNames`.
