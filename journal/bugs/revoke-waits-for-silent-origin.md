@@ -11,4 +11,4 @@ The other two began before that, on cores that ran the viewers up to 1.1 s late.
 
 **Cost.** None.
 
-**Test.** `RevokeFirstTest`.
+**Test.** `RevokeFirstTest`. It replaces the test of the refusal in `FullAnswersTest`.

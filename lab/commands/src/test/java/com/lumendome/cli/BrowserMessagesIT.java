@@ -111,6 +111,7 @@ class BrowserMessagesIT {
       browser.setOffline(false);
     }
     browser.awaitText("#error-heading", "is about to begin");
+    cancel("phone");
   }
 
   @Test
@@ -129,6 +130,7 @@ class BrowserMessagesIT {
         "const [m, s] = countdown.textContent.split(':'); moveStart(2000 - 60_000 * m - 1000 * s)");
     awaitState("ended");
     browser.awaitTrue("lines[1].startsWith('This showing is over')");
+    cancel("headset");
   }
 
   @Test
@@ -210,6 +212,11 @@ class BrowserMessagesIT {
     Launched.lumen(folder, "showing", "schedule", "cluster.yaml", "film", "--name", name, when)
         .exitsWith(0);
     browser.open(VideoPage.link(cluster, folder, name, "--showing", name));
+  }
+
+  /** An open lobby would keep another test from unpublishing the film's twin. */
+  private static void cancel(String showing) throws Exception {
+    Launched.lumen(folder, "showing", "cancel", "cluster.yaml", showing).exitsWith(0);
   }
 
   private static void awaitState(String state) {

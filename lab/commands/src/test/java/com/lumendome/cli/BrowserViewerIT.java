@@ -442,7 +442,7 @@ class BrowserViewerIT {
       second.find("#show-figures").click();
       browser.awaitText("#error", "^You are watching somewhere else");
       second.awaitText(tile(STAGE_TILE), "5");
-      browser.awaitText("#saved", "^(\\d+) of \\1$");
+      browser.awaitTrue("/^(\\d+) of \\1$/.test(document.getElementById('saved').textContent)");
 
       browser.find("#error-action").click();
       second.awaitText("#error", "^You are watching somewhere else");

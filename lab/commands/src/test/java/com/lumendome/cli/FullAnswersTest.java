@@ -68,24 +68,6 @@ class FullAnswersTest {
     lumen(0, "unpublish", "encore");
   }
 
-  /** A bare node lacks the new routes, just as one of version 0.5.0 does. */
-  @Test
-  void nothingIsRevokedOrUnpublishedWhileAnOriginOfTheEarlierReleaseSells() throws IOException {
-    new Publisher(cluster.settings().shows()).publish("encore", 1, 2, 0.01, _ -> {});
-    start("origin1", "registrar1", "registrar2");
-    await().atMost(WAIT).untilAsserted(() -> lumen(0, "ticket", "encore", "ann"));
-    Node old = new Node(file, "origin2", Role.ORIGIN);
-    nodes.put("origin2", old);
-    old.start();
-
-    assertThat(lumen(3, "revoke", "--viewer", "ann")).contains("origin2", "Nothing was changed");
-    assertThat(lumen(3, "unpublish", "encore")).contains("origin2", "Nothing was changed");
-
-    nodes.remove("origin2").close();
-    lumen(0, "ticket", "encore", "ann");
-    assertThat(nodes.get("origin1").metrics().get("lumen.access.entries").gauge().value()).isZero();
-  }
-
   @Test
   void aRevocationByTitleCoversEveryVersionThatWasSoldWithNoOriginUp() throws IOException {
     Publisher publisher = new Publisher(cluster.settings().shows());
