@@ -10,7 +10,7 @@
 
 To count every wait until the start is told was rejected. A slow way into the lobby would again reach the records as a stall, and a report cannot be taken back.
 
-A player that no site answers at all was [mended later](unanswered-showing-has-no-stall.md).
+**Limit.** A player that no site answers at all cannot know the start, since it does not trust the device's clock. Its `stats()` count that wait once a site has answered.
 
 **Cost.** Two small messages for each waiting or standby connection of a showing.
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only a site's word told the player of the start, and one figure served both `stats()` and the reports, in which a stall cannot be taken back.
 
-**Fix.** Until a site has spoken, `stats()` goes by the ticket's `start_ms` and the device's clock. Reports and the playhead still go by the sites alone, so a wrong device clock reaches no record. The page needs no change, since it shows no such figure and says that no site answers.
+**Attempt.** Until a site has spoken, `stats()` goes by the ticket's `start_ms` and the device's clock. Reports and the playhead still go by the sites alone, so a wrong device clock reaches no record. The page needs no change, since it shows no such figure and says that no site answers.
 
 **Cost.** On a device whose clock is fast, the figure is too high until a site answers, and then falls.
 
-**Tests.** `HeadsetCallsTest.theWaitForAShowingThatHasStartedIsAStall`, and two in `ShowingClockTest`.
+**Open.** The attempt, c8576a59, was undone, since `ModuleBoundariesTest` lets no player read the wall clock.

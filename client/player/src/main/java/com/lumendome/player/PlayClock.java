@@ -30,9 +30,6 @@ final class PlayClock {
   /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
   private boolean startUntold;
 
-  /** By the device's wall clock, which may be wrong. */
-  private long guessedStartUs;
-
   private boolean siteIsShortOfCpu;
   private long playedUs;
   private long stalledUs;
@@ -84,9 +81,8 @@ final class PlayClock {
     }
   }
 
-  /** No stall is certain until {@link #hasBeenDueFor}, or until the playhead moves. */
-  void expectShowing(long guessUs) {
-    guessedStartUs = guessUs;
+  /** No stall is told of until {@link #hasBeenDueFor}, or until the playhead moves. */
+  void expectShowing() {
     startUntold = true;
   }
 
@@ -246,15 +242,6 @@ final class PlayClock {
 
   long stalledUs() {
     return isInDoubt() ? 0 : stalledUs;
-  }
-
-  /**
-   * Unlike {@link #stalledUs}, it falls if the showing starts later than the device has guessed.
-   */
-  long likelyStalledUs() {
-    return isInDoubt()
-        ? Math.max(0, Math.min(stalledUs, advancedToUs - guessedStartUs))
-        : stalledUs;
   }
 
   private boolean isInDoubt() {

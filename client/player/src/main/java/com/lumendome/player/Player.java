@@ -109,11 +109,11 @@ public final class Player {
   }
 
   /**
-   * Says, before the first tick, that the ticket is for a showing. No stall is then reported until
-   * a site has said when that starts, and {@link #stats} go by the device's guess of the start.
+   * Says, before the first tick, that the ticket is for a showing. No stall is then told of until a
+   * site has said when that starts.
    */
-  public void expectShowing(long guessedStartUs) {
-    clock.expectShowing(guessedStartUs);
+  public void expectShowing() {
+    clock.expectShowing();
   }
 
   /**
@@ -315,7 +315,7 @@ public final class Player {
         failover.playing() == null ? "" : receiver.site(),
         clock.positionUs(),
         bufferedUs(),
-        clock.likelyStalledUs(),
+        clock.stalledUs(),
         receivedBytes,
         meter.bytesPerSecond(),
         meter.roundTripUs(),

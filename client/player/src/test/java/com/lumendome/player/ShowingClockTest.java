@@ -168,7 +168,7 @@ class ShowingClockTest {
 
   @Test
   void aSlowWayIntoTheLobbyIsNoStall() {
-    rig.player.expectShowing(8_000_000);
+    rig.player.expectShowing();
     site.say(new ReportTaken(0));
     rig.runTo(4_000);
     assertThat(rig.player.stats().stalledUs()).isZero();
@@ -184,7 +184,7 @@ class ShowingClockTest {
   @Test
   void aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart() {
     PlayerRig waiting = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
-    waiting.player.expectShowing(3_600_000_000L);
+    waiting.player.expectShowing();
     waiting.last().hedging().say(new Beat(0, 0, 0, Standing.WAITING, false));
     waiting.last().say(new ShowingStart(6_000_000));
     waiting.runTo(5_990);
@@ -192,34 +192,6 @@ class ShowingClockTest {
 
     waiting.runTo(26_000);
     assertThat(waiting.player.stats().stalledUs()).isCloseTo(20_000_000, within(10_000L));
-  }
-
-  @Test
-  void aPlayerThatNoSiteAnswersCountsItsStallByTheDevicesClock() {
-    PlayerRig unheard = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
-    unheard.player.expectShowing(6_000_000);
-    unheard.runTo(6_000);
-    assertThat(unheard.player.stats().stalledUs()).isZero();
-
-    unheard.runTo(26_000);
-    assertThat(unheard.player.stats().stalledUs()).isEqualTo(20_000_000);
-  }
-
-  @Test
-  void aDeviceWhoseClockIsFastReportsNoStallAndIsCorrected() {
-    rig.player.expectShowing(-3_600_000_000L);
-    site.say(new ReportTaken(0));
-    rig.runTo(3_000);
-    site.base(0, 10);
-    rig.player.pause(rig.nowUs);
-    rig.runTo(4_000);
-    assertThat(rig.player.stats().stalledUs()).isPositive();
-    assertThat(site.sent(ViewerMessage.Report.class))
-        .isNotEmpty()
-        .allMatch(it -> it.total().stalledMs() == 0);
-
-    site.say(new ShowingStart(8_000_000));
-    assertThat(rig.player.stats().stalledUs()).isZero();
   }
 
   @Test

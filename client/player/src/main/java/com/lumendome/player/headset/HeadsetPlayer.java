@@ -120,11 +120,7 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.joinLate(startAtUs);
     }
     if (TicketText.namesShowing(viewing.ticket)) {
-      Duration untilStart =
-          TicketText.showingStartsAt(viewing.ticket)
-              .map(start -> Duration.between(Instant.now(), start))
-              .orElse(Duration.ofSeconds(MAX_S));
-      player.expectShowing(nowUs() + micros(untilStart));
+      player.expectShowing();
     }
     plainAllowed = viewing.sites.get(0).startsWith("ws:");
     snapshot = snapshot(nowUs());

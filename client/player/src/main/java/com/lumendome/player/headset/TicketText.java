@@ -25,9 +25,6 @@ final class TicketText {
   private static final Pattern OPENS =
       Pattern.compile("[{,]\\s*\"nbf\"\\s*:\\s*(\\d{1,12})\\s*[,}]");
 
-  private static final Pattern START =
-      Pattern.compile("[{,]\\s*\"start_ms\"\\s*:\\s*(\\d{1,15})\\s*[,}]");
-
   private static final Pattern SHOWING =
       Pattern.compile(VIEWER.pattern().replace("sub", "showing"));
 
@@ -54,10 +51,6 @@ final class TicketText {
 
   static Optional<Instant> opensAt(String ticket) {
     return claim(ticket, OPENS).map(seconds -> Instant.ofEpochSecond(Long.parseLong(seconds)));
-  }
-
-  static Optional<Instant> showingStartsAt(String ticket) {
-    return claim(ticket, START).map(ms -> Instant.ofEpochMilli(Long.parseLong(ms)));
   }
 
   private static Optional<String> claim(String ticket, Pattern name) {

@@ -46,19 +46,6 @@ class HeadsetCallsTest implements Transport.Socket {
   }
 
   @Test
-  @Timeout(60)
-  void theWaitForAShowingThatHasStartedIsAStall() throws InterruptedException {
-    String gala = ",\"showing\":\"gala\",\"start_ms\":" + System.currentTimeMillis();
-    Viewing late = new Viewing(ticket(gala), "wss://127.0.0.1:1").transport((_, _) -> this);
-    try (HeadsetPlayer player = late.startAt(Duration.ZERO, Duration.ZERO).open()) {
-      while (player.stats().stalledUs() == 0) {
-        Thread.sleep(10);
-      }
-      assertThat(player.state()).isEqualTo(PlaybackState.CONNECTING);
-    }
-  }
-
-  @Test
   void aPlayerThatPrefersAv1RefusesATicketWithoutItsTwin() {
     String twin = ",\"twin\":\"" + "3".repeat(64) + "\"";
     Viewing both = new Viewing(ticket(twin), "wss://127.0.0.1:1").transport((_, _) -> this);
