@@ -28,7 +28,6 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerCodec;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
