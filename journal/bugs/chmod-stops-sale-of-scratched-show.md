@@ -8,6 +8,6 @@
 
 **Fix.** A copy on sale that this origin has passed before needs only its indexes and base layers. A file's time of birth would tell the two cases apart, but not every file system keeps one.
 
-**Cost.** A show that is copied in for a second time can be sold before its last sharp tiles arrive.
+**Cost.** A show that is copied in for a second time could be sold before its last sharp tiles arrived, until [a later fix](second-copy-sold-too-early.md).
 
 **Test.** `ServedCopyTest.soItIsAfterAChangeOfItsFilesModes`.

@@ -24,6 +24,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -132,6 +133,14 @@ public record FolderStorage(Path path) implements ShowStorage {
   public String arrival(String folder) throws IOException {
     Path manifest = new ShowFolder(path.resolve(folder)).manifest();
     return Files.getAttribute(manifest, "unix:ctime").toString();
+  }
+
+  /** A new file may get a deleted one's number and its source's date, but not its time of birth. */
+  @Override
+  public String identity(String folder) throws IOException {
+    Path manifest = new ShowFolder(path.resolve(folder)).manifest();
+    return new TreeMap<>(Files.readAttributes(manifest, "unix:ino,creationTime,lastModifiedTime"))
+        .toString();
   }
 
   @Override

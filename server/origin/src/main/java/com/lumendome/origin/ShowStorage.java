@@ -56,6 +56,14 @@ public interface ShowStorage {
     return "";
   }
 
+  /**
+   * Tells a new copy from one whose {@link #arrival} only a chmod or a hard link has moved. It may
+   * also differ after a mount. Empty if the storage cannot tell.
+   */
+  default String identity(String folder) throws IOException {
+    return "";
+  }
+
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;
 

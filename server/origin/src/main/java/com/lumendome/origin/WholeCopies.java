@@ -28,6 +28,9 @@ final class WholeCopies {
   /** Dates from this release's first start, and says whether one without the check ran before. */
   private static final String UPGRADED = "upgraded";
 
+  /** Ends the name of the note that holds a copy's {@link ShowStorage#identity}. */
+  private static final String IDENTITY = ".identity";
+
   private final ShowStorage storage;
   private final Path notes;
 
@@ -56,7 +59,7 @@ final class WholeCopies {
 
   /**
    * A copy that loses a file after its check stays on sale. So does one that was on sale before the
-   * upgrade, or that seems to have arrived anew, as after a chmod, if it can play.
+   * upgrade, or that only seems to have arrived anew, as after a chmod, if it can play.
    */
   boolean check(String folder, int segments, boolean onSale) throws IOException {
     // An upload writes the manifest last.
@@ -67,11 +70,13 @@ final class WholeCopies {
     if (arrival.equals(whole.get(folder))) {
       return true;
     }
+    String identity = storage.identity(folder);
+    boolean passedBefore = identity.equals(noted(folder + IDENTITY));
     if (!arrival.equals(noted(folder))) {
       beingChecked.add(folder);
       try {
         boolean passes =
-            (onSale && (!noted(folder).isEmpty() || cameBeforeTheUpgrade(arrival)))
+            (onSale && (passedBefore || cameBeforeTheUpgrade(arrival)))
                 ? storage.hasEveryBaseLayer(folder, segments)
                 : storage.hasEveryFile(folder, segments);
         if (!passes) {
@@ -81,6 +86,9 @@ final class WholeCopies {
       } finally {
         beingChecked.remove(folder);
       }
+    }
+    if (!passedBefore) {
+      note(folder + IDENTITY, identity);
     }
     whole.put(folder, arrival);
     return true;
@@ -109,11 +117,11 @@ final class WholeCopies {
   }
 
   /** Not synced, since a note that is lost or torn costs only another check. */
-  private void note(String folder, String arrival) {
+  private void note(String name, String text) {
     try {
-      Files.writeString(Files.createDirectories(notes).resolve(folder), arrival);
+      Files.writeString(Files.createDirectories(notes).resolve(name), text);
     } catch (IOException e) {
-      LOG.warn("show {} will be checked again at the next start: {}", folder, Causes.describe(e));
+      LOG.warn("note {} is lost, so its show will be checked again: {}", name, Causes.describe(e));
     }
   }
 }

@@ -80,6 +80,27 @@ class HeldCopiesTest {
   }
 
   @Test
+  void aSecondCopyIsSoldOnlyWithItsLastSharpTiles() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      Path show = rig.shows.resolve(id);
+      rig.start("origin1");
+      rig.sell("origin1", "encore");
+      Path backup = Files.createDirectory(folder.resolve("backup"));
+      PathUtils.copyDirectory(show, backup, StandardCopyOption.COPY_ATTRIBUTES);
+      Path lastPack = Files.move(backup.resolve("1/5.pack"), folder.resolve("last"));
+
+      Folders.delete(show);
+      PathUtils.copyDirectory(
+          backup, Files.createDirectory(show), StandardCopyOption.COPY_ATTRIBUTES);
+
+      assertThat(rig.refusal("origin1", "encore")).hasMessageContaining("lacks");
+      Files.move(lastPack, show.resolve("1/5.pack"));
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
+    }
+  }
+
+  @Test
   void theLastVersionIsSoldWhileTheNextIsBeingChecked() throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       String first = OriginRig.publish(rig.shows, "encore", 1);
