@@ -149,6 +149,20 @@ class OddBucketIT {
   }
 
   @Test
+  void anUnpublishingFailsUntilItsFilesAreGone() throws IOException {
+    String id = publish("lingering");
+    OddGateway.Hold deleting = gateway.hold(OddGateway::deletesAPack);
+    try {
+      assertThat(lumen(3, "unpublish", id)).contains("is still deleting");
+    } finally {
+      deleting.goOn.countDown();
+    }
+
+    await().atMost(WAIT).untilAsserted(() -> lumen(0, "unpublish", id));
+    assertThat(minio.versions(id)).isZero();
+  }
+
+  @Test
   void aBucketThatTakesNoFileIsEmptiedAllTheSame() throws IOException {
     String id = publish("crowded");
     S3Refusal full = new S3Refusal(507, "StorageFull", Map.of());

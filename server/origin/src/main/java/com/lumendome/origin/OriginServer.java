@@ -39,6 +39,9 @@ import java.util.function.Supplier;
 
 /** Serves stored shows to the cluster's nodes, and tickets to its operator. */
 public final class OriginServer {
+  /** Begins the one remark on an unpublishing that leaves the cluster nothing to delete. */
+  public static final String ONLY_A_LINK = "deleted only a link; the files stay in ";
+
   public static final String SHOWS_PATH = "/v1/shows";
 
   static final String UNFINISHED_PATH = "/v1/unfinished-shows";

@@ -116,7 +116,7 @@ final class Unpublisher implements AutoCloseable {
         all.stream().flatMap(each -> Stream.ofNullable(each.linked)).map(Path::toString).toList();
     return kept.isEmpty()
         ? Optional.empty()
-        : Optional.of("deleted only a link; the files stay in " + String.join(", ", kept));
+        : Optional.of(OriginServer.ONLY_A_LINK + String.join(", ", kept));
   }
 
   @Override

@@ -7,13 +7,13 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.OriginServer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       int status = ExitStatus.OK;
       try {
         if (!done.entries().isEmpty()) {
-          status = report(clusterFile.readCommitted(), catalogue, done, look);
+          status = report(clusterFile.readCommitted(), done, look);
         } else if (drafts.join().isEmpty()) {
           List<String> doubts = doubts(look, List.of());
           if (doubts.isEmpty()) {
@@ -100,11 +100,7 @@ public final class UnpublishCommand implements Callable<Integer> {
     }
   }
 
-  private int report(
-      KnownMap map,
-      CatalogueClient catalogue,
-      CatalogueClient.Done done,
-      OriginClient.Sightings look) {
+  private int report(KnownMap map, CatalogueClient.Done done, OriginClient.Sightings look) {
     List<String> ids = done.entries().stream().map(ShowEntry::id).toList();
     AccessClient.Delivery delivery =
         AccessClient.confirmEverywhere(map, REMOVAL_TIMEOUT, done.index(), ids);
@@ -126,19 +122,14 @@ public final class UnpublishCommand implements Callable<Integer> {
             spec.commandLine()
                 .getErr()
                 .println("lumen: a version of the title may be left, so repeat this: " + why));
-    boolean copyLeft = !delivery.left().isEmpty() && mayHaveCopyInDoubt(catalogue, ids);
-    return (doubts.isEmpty() && !copyLeft) ? status : ExitStatus.FAILED;
-  }
-
-  /** An origin tells the catalogue of a copy that it keeps, before it answers the command. */
-  private static boolean mayHaveCopyInDoubt(CatalogueClient catalogue, List<String> ids) {
-    try {
-      return ids.stream()
-          .flatMap(id -> catalogue.named(id).stream())
-          .anyMatch(it -> it.unpublished() && !it.copies().isEmpty());
-    } catch (LogUnavailableException unknown) {
-      return true;
+    boolean filesLeft =
+        delivery.left().stream().anyMatch(work -> !work.contains(OriginServer.ONLY_A_LINK));
+    if (filesLeft) {
+      spec.commandLine()
+          .getErr()
+          .println("lumen: the show is down, but files are left; repeat this until it succeeds");
     }
+    return (doubts.isEmpty() && !filesLeft) ? status : ExitStatus.FAILED;
   }
 
   /** Why a running origin may store a version that the catalogue has yet to hear of. */
