@@ -20,3 +20,5 @@
 **Limits.** The note of a return follows the origin's start by up to 3 s, and until then such a ticket is refused. If no upgraded origin or site runs meanwhile and the origin's folder is then dropped, no note is made. A lost ticket whose index the log passes during a return is believed, as in 0.6.0: it has the same claims as one that is sold then.
 
 **Tests.** `LostTicketStoriesTest.anOriginMayGoBackToTheLastReleaseAgainAndAgain` and `aRevokedOneStaysEndedWhileItsOriginIsBack`, and `OriginReleasesTest`. One run on real processes took a cluster of 0.6.0 through a restore, an upgrade, a reboot, one origin's return on an empty folder and a return of all nodes. Each stage gave wrong answers before the fix, and none after it.
+
+**Still open.** `oneThatIsSoldBeforeItsOriginsReturnIsNotedIsNotCalledRevoked` shows the refusal before the note, and is expected to fail. An attempt believed any index that the log has reached, without a note. It mended that test, but revived a lost ticket that was revoked, so `aRevokedOneStaysEndedWhileItsOriginIsBack` failed.

@@ -11,3 +11,5 @@
 **Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. The note first [ended the tickets of an origin that went back to 0.6.0](old-origin-sells-dead-tickets.md), and the first fix for that brought this bug back for restores under registrars of 0.6.0.
 
 **Test.** `LostTicketStoriesTest.oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade`.
+
+**Still open.** `oneOfTheLastReleaseEndsWithARevocationBeforeItsOriginsUpgrade` shows the limit, and is expected to fail. An attempt let every revocation end every ticket without epochs. It mended that test, but ended tickets that 0.6.0 sells after a revocation, so `anOriginMayGoBackToTheLastReleaseAgainAndAgain` failed.

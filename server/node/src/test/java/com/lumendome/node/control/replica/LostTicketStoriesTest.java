@@ -3,6 +3,7 @@ package com.lumendome.node.control.replica;
 import static com.lumendome.node.control.replica.LogWorld.ALL;
 import static com.lumendome.node.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lumendome.media.Digest;
 import com.lumendome.node.control.Outcome;
@@ -14,6 +15,7 @@ import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.OriginReleases;
 import com.lumendome.node.tickets.TicketJudge;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -136,6 +138,47 @@ class LostTicketStoriesTest {
 
     reboot();
     assertThat(MEMBERS).filteredOn(id -> world.log(id).startedUnsure()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  @KnownBug(journal = "restored-images-pass-silent-node", failsWith = "the revoked ticket")
+  void restoredImagesDoNotUndoARevocationThatOnlyASilentSiteHas() {
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    world.run(100);
+    Map<String, SimulatedDisk> images =
+        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"), DiskTrust.UNSURE);
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
+
+    ALL.forEach(world::kill);
+    world.restore(images);
+    images.keySet().forEach(world::start);
+    world.run(10_000);
+    assertThat(tickets.show("s2", ticket)).as("the revoked ticket").isPresent();
+  }
+
+  @Test
+  @KnownBug(journal = "revoke-misses-lost-old-ticket", failsWith = "the revoked ticket")
+  void oneOfTheLastReleaseEndsWithARevocationBeforeItsOriginsUpgrade() {
+    Map<String, SimulatedDisk> backup = reboot();
+    LongStream.range(0, 9).forEach(world::commit);
+    TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
+
+    world.restartAllFrom(backup);
+    revokeInEpochs(1);
+    LongStream.range(0, 9).forEach(world::commit);
+    assertThat(tickets.show("s1", ticket)).as("the revoked ticket").contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  @KnownBug(journal = "old-origin-sells-dead-tickets", failsWith = "the good ticket")
+  void oneThatIsSoldBeforeItsOriginsReturnIsNotedIsNotCalledRevoked() {
+    upgradeOrigin();
+    world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
+    assertThatCode(() -> tickets.sellWithoutEpochs("ann"))
+        .as("the good ticket")
+        .doesNotThrowAnyException();
   }
 
   private void upgradeOrigin() {
