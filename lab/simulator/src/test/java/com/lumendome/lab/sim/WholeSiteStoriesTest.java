@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +134,30 @@ class WholeSiteStoriesTest {
     check(scenario(besideBergen(edges) + fault, names(120), n -> 3 + n * 0.15, 30));
 
     assertThat(welcomedByOslo(29)).isEqualTo(80);
+  }
+
+  /** Twenty newcomers come each second, and the site has 20 places left at the cut. */
+  @ParameterizedTest
+  @CsvSource({"2, oslo-1", "2, oslo-2", "3, oslo-3"})
+  @KnownBug(journal = "just-parted-machines-pass-capacity", failsWith = "places given")
+  void machinesThatAreJustPartedDoNotBothGiveTheFreePlacesAway(int edges, String machine)
+      throws IOException {
+    String fault =
+        "faults: [{at_s: 7, do: isolate, from: cluster, for_s: 3, target: %s}]".formatted(machine);
+
+    check(scenario(besideBergen(edges) + fault, names(140), n -> 4 + n * 0.05, 14));
+
+    assertThat(welcomedByOslo(13)).as("places given").isLessThanOrEqualTo(80);
+  }
+
+  /** The link carries 25 base layers. */
+  @Test
+  @KnownBug(journal = "dead-machines-floor-stops-viewers", failsWith = "still playing")
+  void aFullSiteSendsEveryBaseLayerBesideADeadMachine() throws IOException {
+    check(scenario(fullSite(2, "do: crash, target: oslo-2"), names(25), n -> 4 + n * 0.3, 36));
+
+    assertThat(playingAt(20)).hasSize(25);
+    assertThat(playingAt(36)).as("still playing").hasSize(25);
   }
 
   /** How many had their last welcome from there. */

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.PlaceList.Use;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.AdmissionState;
@@ -122,7 +123,8 @@ final class Arrivals {
     double rate = baseRates.of(session.show);
     AdmissionState held = draining ? null : placeHeldFor(session, rate, nowUs);
     AdmissionState place =
-        held != null && admission.readmit(held, siblings.isIdleAtSibling(session.viewer.hashCode()))
+        held != null
+                && admission.readmit(held, siblings.isAtHeardSibling(session.viewerKey, Use.IDLE))
             ? held
             : null;
     boolean promised = session.hello.can(Ability.INVITED);

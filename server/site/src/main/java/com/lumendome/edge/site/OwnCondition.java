@@ -6,7 +6,6 @@ import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -37,13 +36,13 @@ final class OwnCondition {
   }
 
   /**
-   * Every second report names the viewers, which takes a walk over them and 4 bytes each.
+   * Every second report names the viewers, which takes a walk over them and 8 bytes each.
    *
    * @param lateUs how long a bid may have waited for the site itself, which is no viewer's silence
    */
   SiteReport report(Offer offer, boolean draining, boolean cutOff, long lateUs, long nowUs) {
     naming = !naming;
-    int[] heard = naming ? listen(UNHEARD_US + lateUs, nowUs) : new int[0];
+    long[] heard = naming ? listen(UNHEARD_US + lateUs, nowUs) : new long[0];
     Condition condition = Condition.WELL;
     if (draining || cutOff) {
       condition = draining ? Condition.DRAINING : Condition.CUT_OFF;
@@ -52,7 +51,7 @@ final class OwnCondition {
     }
     Offer open = draining || cutOff ? new Offer(Room.NOBODY, 0, offer.capacity()) : offer;
     return naming
-        ? SiteReport.ofHashes(condition, open, heard)
+        ? SiteReport.ofKeys(condition, open, heard)
         : SiteReport.brief(condition, open, heardViewers);
   }
 
@@ -61,10 +60,10 @@ final class OwnCondition {
     return nowUs < unheardUntilUs;
   }
 
-  private int[] listen(long withinUs, long nowUs) {
-    int[] heard =
+  private long[] listen(long withinUs, long nowUs) {
+    long[] heard =
         runner.inParts(roster.sessions(), part -> heardAmong(part, withinUs, nowUs)).stream()
-            .flatMapToInt(Arrays::stream)
+            .flatMapToLong(Arrays::stream)
             .toArray();
     heardViewers = heard.length;
     if (roster.size() > 0) {
@@ -76,13 +75,10 @@ final class OwnCondition {
     return heard;
   }
 
-  private static int[] heardAmong(List<Session> sessions, long withinUs, long nowUs) {
-    List<String> heard = new ArrayList<>(sessions.size());
-    for (Session session : sessions) {
-      if (session.clock.silentUs(nowUs) < withinUs) {
-        heard.add(session.viewer);
-      }
-    }
-    return SiteReport.hashesOf(heard);
+  private static long[] heardAmong(List<Session> sessions, long withinUs, long nowUs) {
+    return sessions.stream()
+        .filter(it -> it.clock.silentUs(nowUs) < withinUs)
+        .mapToLong(it -> it.viewerKey)
+        .toArray();
   }
 }

@@ -5,6 +5,7 @@ import com.lumendome.edge.site.PlaceList.Use;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.ViewerKey;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Session;
@@ -139,8 +140,9 @@ final class SiblingPlaces {
 
   /** The place that another machine holds for this viewer, whose base layer has this rate. */
   @Nullable AdmissionState heldFor(String viewer, double rate, long nowUs) {
+    long key = ViewerKey.of(viewer);
     for (Word word : words.values()) {
-      Place place = word.list.find(viewer.hashCode());
+      Place place = word.list.find(key);
       if (place != null) {
         return new AdmissionState(place.ground(), watch.lateSitesOf(viewer), rate, nowUs);
       }
@@ -148,15 +150,11 @@ final class SiblingPlaces {
     return null;
   }
 
-  boolean isIdleAtSibling(int viewer) {
-    return lists(false).anyMatch(list -> list.has(viewer, Use.IDLE));
+  boolean isAtHeardSibling(long viewer, Use use) {
+    return lists(false).anyMatch(list -> list.has(viewer, use));
   }
 
-  boolean bidsAtSibling(int viewer) {
-    return lists(false).anyMatch(list -> list.has(viewer, Use.BIDDING));
-  }
-
-  boolean isAtSilentSibling(int viewer) {
+  boolean isAtSilentSibling(long viewer) {
     return lists(true).anyMatch(list -> list.find(viewer) != null);
   }
 
@@ -174,7 +172,8 @@ final class SiblingPlaces {
     Stream<Place> left =
         word.list
             .places()
-            .filter(it -> !own.has(it.viewer(), Use.BIDDING) && !bidsAtSibling(it.viewer()))
+            .filter(it -> !own.has(it.viewer(), Use.BIDDING))
+            .filter(it -> !isAtHeardSibling(it.viewer(), Use.BIDDING))
             .filter(it -> !watch.servedByAnotherSite(it.viewer()))
             // Nobody knows any more whether they bid there, or are idle.
             .map(it -> new Place(it.viewer(), it.ground(), Use.ASKING, it.baseRate()));
@@ -186,7 +185,7 @@ final class SiblingPlaces {
         session.askedToLeave() || session.clock.silentUs(nowUs) >= OwnCondition.UNHEARD_US;
     Use use = idle ? Use.IDLE : session.bid() == null ? Use.ASKING : Use.BIDDING;
     return new Place(
-        session.viewer.hashCode(),
+        session.viewerKey,
         session.place().ground,
         session.open() ? use : Use.KEPT,
         session.place().baseBytesPerSecond);

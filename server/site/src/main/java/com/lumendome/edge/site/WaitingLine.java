@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.PlaceList.Use;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
@@ -123,7 +124,7 @@ final class WaitingLine {
     return kept.stream()
         .filter(this::isInLine)
         .map(it -> it.refused)
-        .filter(it -> !siblings.isAtSilentSibling(it.viewer.hashCode()));
+        .filter(it -> !siblings.isAtSilentSibling(it.viewerKey));
   }
 
   private boolean isInLine(Waiter waiter) {
@@ -160,7 +161,8 @@ final class WaitingLine {
 
   void tick(long nowUs) {
     for (Waiter waiter : kept) {
-      if (waiter.isGone(nowUs) || siblings.bidsAtSibling(waiter.refused.viewer.hashCode())) {
+      if (waiter.isGone(nowUs)
+          || siblings.isAtHeardSibling(waiter.refused.viewerKey, Use.BIDDING)) {
         line.remove(waiter.refused.viewer, waiter);
       }
     }

@@ -12,6 +12,7 @@ import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.edge.site.neighbors.ViewerKey;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
@@ -133,7 +134,7 @@ class SiblingsViewersTest {
     byte[] list = rig.toNeighbors.stream().filter(PlaceList::handles).toList().getLast();
     assertThat(PlaceList.decode(list).places().filter(it -> it.use() == Use.KEPT))
         .extracting(PlaceList.Place::viewer)
-        .containsExactly("ann".hashCode());
+        .containsExactly(ViewerKey.of("ann"));
 
     rig.siblingHolds(Use.BIDDING, "ann");
     rig.run(50);
@@ -160,13 +161,47 @@ class SiblingsViewersTest {
     assertThat(rig.site.viewers()).isEqualTo(admitted);
   }
 
+  /** The two names have one {@link String#hashCode}. */
+  @ParameterizedTest
+  @CsvSource({"Aa, 1", "BB, 0"})
+  void aNameThatHashesAlikeTakesNobodysPlace(String comer, int admitted) {
+    siblingFillsLinkAnd(0);
+    rig.siblingHolds(Use.KEPT, "Aa");
+    rig.run(25);
+
+    rig.join(comer, Hello.Need.LAST_RESORT);
+
+    assertThat(rig.site.viewers()).isEqualTo(admitted);
+  }
+
+  /** The link of a share is already less the floor, so only what is beyond it counts again. */
+  @ParameterizedTest
+  @CsvSource({"19, 0", "20, 0", "21, 1", "27, 7"})
+  void aSilentMachinesBaseLayersTakeRoomOnlyBeyondItsFloor(int places, int roomTaken) {
+    assertThat(mostViewersBesideAFloorFor20(places))
+        .isEqualTo(mostViewersBesideAFloorFor20(0) - roomTaken);
+  }
+
+  private static int mostViewersBesideAFloorFor20(int places) {
+    SiteRig machine = new SiteRig(new Auction());
+    machine.siblingHolds(
+        Use.BIDDING, IntStream.range(0, places).mapToObj(n -> "far" + n).toArray(String[]::new));
+    double floor = 20 * SiteRig.BASE_RATE / LinkBudget.PAYLOAD_SHARE / LinkShare.MAX_BASE_SHARE;
+    machine.shareLink(LinkDemand.NONE, Map.of("sibling", floor));
+    for (int n = 0; n < 60; n++) {
+      machine.run(125);
+      machine.join("v" + machine.site.viewers(), Hello.Need.LAST_RESORT);
+    }
+    return machine.site.viewers();
+  }
+
   @Test
   void oneWhoWaitsWithAPlaceDoesNotTakeTheRoomOfOneWhoIsSilent() {
     siblingFillsLinkAnd(1);
     Stream<PlaceList.Place> places =
         Stream.of(
-            new PlaceList.Place("ann".hashCode(), Ground.RESIDENT, Use.KEPT, SiteRig.BASE_RATE),
-            new PlaceList.Place("bob".hashCode(), Ground.RESIDENT, Use.IDLE, SiteRig.BASE_RATE));
+            new PlaceList.Place(ViewerKey.of("ann"), Ground.RESIDENT, Use.KEPT, SiteRig.BASE_RATE),
+            new PlaceList.Place(ViewerKey.of("bob"), Ground.RESIDENT, Use.IDLE, SiteRig.BASE_RATE));
     rig.site.siblings(List.of("sibling"));
     rig.site.receive("sibling", PlaceList.of(places).encode(), rig.nowUs);
     rig.run(25);

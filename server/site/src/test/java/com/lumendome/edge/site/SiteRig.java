@@ -8,6 +8,7 @@ import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
+import com.lumendome.edge.site.neighbors.ViewerKey;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
@@ -364,7 +365,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     PlaceList list =
         PlaceList.of(
             Arrays.stream(names)
-                .map(it -> new PlaceList.Place(it.hashCode(), Ground.RESIDENT, use, BASE_RATE)));
+                .map(it -> new PlaceList.Place(ViewerKey.of(it), Ground.RESIDENT, use, BASE_RATE)));
     site.receive("sibling", list.encode(), nowUs);
   }
 

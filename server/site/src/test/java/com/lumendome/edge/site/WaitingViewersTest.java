@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.neighbors.SiteReport;
+import com.lumendome.edge.site.neighbors.SiteReport.Condition;
+import com.lumendome.edge.site.neighbors.SiteReport.Offer;
+import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Ability;
@@ -24,6 +28,8 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Viewers that wait for a place, or for the site to get their show. */
 class WaitingViewersTest {
@@ -200,6 +206,22 @@ class WaitingViewersTest {
 
     rig.run(400);
     assertThat(first.got(YourTurn.class)).hasSize(1);
+  }
+
+  /** The two names have one {@link String#hashCode}. */
+  @ParameterizedTest
+  @CsvSource({"Aa, 0", "BB, 1"})
+  void aViewerLosesItsTurnOnlyIfItPlaysElsewhereItself(String elsewhere, int calls) {
+    fill();
+    Viewer first = ask("Aa");
+    SiteReport report =
+        SiteReport.of(Condition.WELL, new Offer(Room.NOBODY, 0, 10), List.of(elsewhere));
+    rig.site.receive("s2", report.encode(), rig.nowUs);
+    // Beside another site, two places are kept for a failover.
+    playing.subList(0, 3).forEach(this::leave);
+    rig.run(50);
+
+    assertThat(first.got(YourTurn.class)).hasSize(calls);
   }
 
   @Test

@@ -40,8 +40,11 @@ public final class NeighborWatch {
   /** A site's largest audience is remembered for one to two of these. */
   private static final long AUDIENCE_PERIOD_US = 300_000_000;
 
-  /** Names take 4 bytes a viewer, and a refuge is seldom needed and far away. */
+  /** Names take 8 bytes a viewer, and a refuge is seldom needed and far away. */
   private static final long NAMES_TO_REFUGES_US = 1_000_000;
+
+  /** A site shows at least every second report that it reads them, until it is put on 0.6.0. */
+  private static final long WHOLE_KEYS_US = 1_000_000;
 
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
@@ -62,6 +65,16 @@ public final class NeighborWatch {
 
   private record Roll(SiteReport report, long atUs) {}
 
+  private static final class Encoded {
+    final byte[] wholeKeys;
+    final byte[] halfKeys;
+
+    Encoded(SiteReport report) {
+      wholeKeys = report.encode();
+      halfKeys = report.withHalfKeys().encode();
+    }
+  }
+
   private final class Watched {
     /** The recent reports that name its viewers, newest first. */
     final ArrayDeque<Roll> rolls = new ArrayDeque<>();
@@ -72,6 +85,7 @@ public final class NeighborWatch {
     long roomSinceUs = LONG_AGO;
     long reliedOnAtUs = LONG_AGO;
     long sentNamesAtUs = LONG_AGO;
+    long readsWholeKeysUntilUs = LONG_AGO;
 
     /** The most viewers that it has heard, in this period and in the one before. */
     int most;
@@ -121,7 +135,7 @@ public final class NeighborWatch {
   }
 
   public static boolean handles(byte[] message) {
-    return message.length > 0 && message[0] == SiteReport.TYPE;
+    return SiteReport.handles(message);
   }
 
   void change(Set<String> latest) {
@@ -151,6 +165,9 @@ public final class NeighborWatch {
     Watched site = watched(from);
     site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
     site.last = report;
+    if (report.showsThatSenderReadsWholeKeys()) {
+      site.readsWholeKeysUntilUs = awakeUs + WHOLE_KEYS_US;
+    }
     site.count(report.heardViewers);
     site.heardAtUs = awakeUs;
     site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;
@@ -185,8 +202,8 @@ public final class NeighborWatch {
         own.offer.room() == Room.NEWCOMERS && own.condition != Condition.LOST_ITS_CROWD;
     reportAtUs = nowUs + REPORT_EVERY_US - LinkBudget.TICK_US / 2;
     sites.entrySet().removeIf(it -> isForgotten(it.getKey(), it.getValue()));
-    byte[] whole = own.encode();
-    byte[] bare = own.withoutViewers().encode();
+    Encoded whole = new Encoded(own);
+    Encoded bare = new Encoded(own.withoutViewers());
     for (Map.Entry<String, Watched> entry : sites.entrySet()) {
       Watched site = entry.getValue();
       boolean namesDue =
@@ -194,7 +211,10 @@ public final class NeighborWatch {
               && site.reliedOnAtUs == awakeUs
               && awakeUs - site.sentNamesAtUs >= NAMES_TO_REFUGES_US;
       site.sentNamesAtUs = namesDue ? awakeUs : site.sentNamesAtUs;
-      peers.send(entry.getKey(), namesDue || !far.contains(entry.getKey()) ? whole : bare);
+      Encoded report = namesDue || !far.contains(entry.getKey()) ? whole : bare;
+      peers.send(
+          entry.getKey(),
+          awakeUs < site.readsWholeKeysUntilUs ? report.wholeKeys : report.halfKeys);
     }
   }
 
@@ -247,7 +267,8 @@ public final class NeighborWatch {
 
   /** The sites that have had this viewer lately. */
   public List<String> lateSitesOf(String viewer) {
-    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(viewer.hashCode())));
+    long key = ViewerKey.of(viewer);
+    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(key)));
   }
 
   /** How many other machines of the site are well, and have a lower id than this. */
@@ -307,19 +328,19 @@ public final class NeighborWatch {
   }
 
   public boolean servedByDrainingSite(String viewer) {
-    return isServed(viewer.hashCode(), Condition.DRAINING, List.of());
+    return isServed(ViewerKey.of(viewer), Condition.DRAINING, List.of());
   }
 
   public boolean servedByWellSite(String viewer) {
-    return isServed(viewer.hashCode(), Condition.WELL, List.of());
+    return isServed(ViewerKey.of(viewer), Condition.WELL, List.of());
   }
 
-  /** The same by the hash of its name, and without this site's own machines. */
-  public boolean servedByAnotherSite(int viewer) {
+  /** The same by its {@link ViewerKey}, and without this site's own machines. */
+  public boolean servedByAnotherSite(long viewer) {
     return isServed(viewer, Condition.WELL, siblings);
   }
 
-  private boolean isServed(int viewer, Condition by, List<String> except) {
+  private boolean isServed(long viewer, Condition by, List<String> except) {
     for (Map.Entry<String, Watched> site : sites.entrySet()) {
       SiteReport report = site.getValue().latest();
       Roll roll = site.getValue().rolls.peekFirst();

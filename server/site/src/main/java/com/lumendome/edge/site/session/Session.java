@@ -8,6 +8,7 @@ import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;
 import com.lumendome.edge.site.neighbors.SiteLists;
+import com.lumendome.edge.site.neighbors.ViewerKey;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.UsableRate;
 import com.lumendome.media.Digest;
@@ -52,6 +53,7 @@ public final class Session {
       BaseDemand baseDemand) {}
 
   public final String viewer;
+  public final long viewerKey;
 
   /** Before the welcome, it may turn from a twin that no source has to the show that was sold. */
   public Digest show;
@@ -140,6 +142,7 @@ public final class Session {
       ViewerPath path,
       long nowUs) {
     this.viewer = viewer;
+    viewerKey = ViewerKey.of(viewer);
     this.show = show;
     this.hello = hello;
     this.link = link;

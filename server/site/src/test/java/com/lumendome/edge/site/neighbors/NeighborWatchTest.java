@@ -17,6 +17,7 @@ import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Refuges;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -47,6 +48,33 @@ class NeighborWatchTest {
     assertThat(watch.placesAt("s2", false)).isZero();
     assertThat(watch.placesAt("s2", true)).as("seen from a site that is cut off").isEqualTo(7);
     assertThat(watch.anyInTrouble(watch.lateSitesOf("ann"))).isTrue();
+  }
+
+  @Test
+  void aSiteThatIsPutBackOnTheLastReleaseIsUnderstoodAndAnsweredInItsForm() {
+    byte[] old = HexFormat.of().parseHex("4e0002" + "00000007" + "0000000a" + "00000001000179e1");
+    watch.receive("s2", REPORT.encode());
+    run(7_000);
+    watch.receive("s2", old);
+    watch.report(REPORT, nowUs);
+
+    assertThat(watch.lateSitesOf("ann")).containsExactly("s2");
+    assertThat(watch.lateSitesOf("bob")).isEmpty();
+    assertThat(sent).containsExactly(old);
+  }
+
+  /** The two names have one {@link String#hashCode}. */
+  @Test
+  void twoSitesOfThisReleaseComeToTellEveryNameApart() {
+    NeighborWatch other = new NeighborWatch((_, message) -> watch.receive("s2", message), 0);
+    other.change(Set.of("s1"));
+    other.report(SiteReport.brief(Condition.WELL, REPORT.offer, 1), nowUs);
+    watch.report(REPORT, nowUs);
+    other.receive("s1", sent.getLast());
+    other.report(SiteReport.of(Condition.WELL, REPORT.offer, List.of("Aa")), nowUs);
+
+    assertThat(watch.lateSitesOf("Aa")).containsExactly("s2");
+    assertThat(watch.lateSitesOf("BB")).isEmpty();
   }
 
   @Test
