@@ -1,0 +1,9 @@
+# `showing cancel` succeeds past an origin that is cut off
+
+**Found by** an independent model tester of the core.
+
+**How it showed.** An origin and a stopped site were behind a partition, on loopback. The command exited with 0. The site then started, and served a cancelled ticket.
+
+**Cause.** `AccessClient.confirmAtSites` asks no origins, but a stale one can vouch for a starting site. `revoke` asks them, and exits with 3.
+
+**Open.** No test shows it.
