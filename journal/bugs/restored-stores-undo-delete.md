@@ -1,4 +1,4 @@
-# Putting the stores' folders back undoes a delete that the sites still know
+# Putting the stores' folders back undoes a viewer's delete that the sites still know
 
 **Found by** an independent model tester of the operator's procedures.
 
@@ -6,18 +6,14 @@
 
 **Cause.** Deletes flowed only from stores to sites. Only `traces restore` compared the two, and it needs a backup of traces.
 
-**Open.** The attempt below is not in the product. It erases data, and was ready too late for the stores' fault tests and for a tester. Its author also fears that a site's folder from another cluster would erase viewers of the same names.
+**Fix.** The list that a site fetches now has a receipt for each viewer's delete, sealed with the group's lineage (`BanReceipts`). The site keeps the receipts with the rest of the list, and hands back those that a store of that lineage lacks. A viewer's delete covers past and future, so repeating it in the group that once held it takes nothing that was rightly saved. Sites keep no names, so the store saves the ban by its digest, and `BanSweep` walks over the viewers to find the name.
 
-**Attempt.** A site already fetches the stores' lists. It now hands back whatever two stores of a group both lack, every ten seconds until they have it. A viewer's delete covers past and future, so repeating it can take nothing that was rightly saved. Sites keep no names, so the store saves the ban by its digest, and `BanSweep` walks over the viewers to find the name. The walk follows from the ban on the disk, not from the request, so it survives a crash and also runs in a group that only copied the ban.
+**A failed attempt.** At first a site handed back every delete that the stores lacked. A site's folder from another cluster would then have erased viewers of the same names.
 
-A show's delete is not repeated. Restored stores save new chunks in the old generation, so it would erase those too. A store notes a question instead, which `status`, exports and restores report. It does so if it held the show at its start, on a disk last used before the delete.
+**Rejected.** Stores could ask the sites at each start and wait for the answers, but one dead site would then stop all saving.
 
-**Rejected.** Stores could ask the sites at each start, but would fetch every site's whole list. If they waited for the answers they could erase a show safely, but one dead site would stop all saving. A question for every missing delete of a show would also be raised at stores that were rebuilt afterwards and hold only later chunks.
+**Limits.** The chunks are back until a site has spoken and the walk has reached them. Stores that began empty have a new lineage, and leave all this to `traces restore`. A cluster that was cloned from the stores' folders has the same lineage, so sites' folders must not move between the two. [A show's delete](restored-stores-undo-show-delete.md) is not repeated.
 
-**A wrong guess.** We first took a disk with no noted time for a very old one. The test of rebuilt stores then raised the question, since they had stopped within their first second. Such a disk now raises none, and so neither does one of version 0.4.0.
+**Cost.** A site fetches the list from each group, where one fetch served for all, and a viewer's delete takes about 300 bytes in it instead of 130. A site keeps one receipt for each delete and group. A store that has a ban by digest reads one chunk for each viewer and show after each start, 32 a tick. A restore that brings such bans reads the stores twice.
 
-**Limits.** The chunks are back until a site has spoken. Stores that restart before then no longer see that their disk is older than a show's delete. Stores that began empty hold nothing deleted, and until they restart they leave all this to `traces restore`, which reports what it erases.
-
-**Cost.** A site keeps each distinct list of the stores in memory. A store that has such a ban reads one chunk for each viewer and show after each start, 32 a tick.
-
-**Test.** `RestoredFoldersTest.aViewerStaysDeletedIfASiteKnowsOfIt` is expected to fail.
+**Tests.** `RestoredFoldersTest.aViewerStaysDeletedIfASiteKnowsOfIt` failed before the fix. That class, `BanReceiptsTest` and `FinalDeleteTest.aBanWithoutANameErasesItsViewerAndNoOther` also check that nobody else is erased.

@@ -6,10 +6,8 @@
 
 **Cause.** The restore looked for the show's chunks only if the delete was news to the operator's log. It took a logged delete to mean that the stores had carried it out, or had been rebuilt since.
 
-**Open.** This attempt builds on the other one, and is not in the product either.
-
-**Attempt.** A backup records how far each stream had come. Stores that share a stream with it and are behind it run on older copies of its disks. If they lack the delete and hold the show, the restore notes [the same question as a site would cause](restored-stores-undo-delete.md) and exits with 3. It erases nothing.
+**Fix.** A backup records how far each stream had come. Stores that share a stream with it and are behind it run on older copies of its disks. If they lack the delete and hold the show, the restore names the show and exits with 3, until the operator deletes it or gives `--despite-delete`. It erases nothing. A backup of version 0.6.0 does not record the streams, so it cannot tell.
 
 **Rejected.** Ignoring the log would also put in doubt what stores that were rebuilt from nothing have rightly saved since the delete.
 
-**Test.** `RestoredFoldersTest.aRestoreNamesADeletedShowThatIsBack` is expected to fail.
+**Test.** `RestoredFoldersTest.aRestoreNamesADeletedShowThatIsBack` failed before the fix.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
@@ -55,7 +56,6 @@ class RestoredFoldersTest {
   }
 
   @Test
-  @KnownBug(journal = "restored-stores-undo-delete", failsWith = "viewers in the store")
   void aViewerStaysDeletedIfASiteKnowsOfIt() throws IOException {
     soon(() -> client.delete(new DeleteRequest("ann", null)));
     club.start("s1");
@@ -75,9 +75,54 @@ class RestoredFoldersTest {
   }
 
   @Test
-  @KnownBug(
-      journal = "trace-restore-passes-deleted-show-in-restored-stores",
-      failsWith = "but was: 0")
+  void aSitesFolderFromOtherStoresErasesNobody() throws IOException {
+    soon(() -> client.delete(new DeleteRequest("ann", null)));
+    club.start("s1");
+    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
+    club.stop("s1");
+    club.stop(STORES);
+    for (String store : STORES) {
+      PathUtils.deleteDirectory(club.cluster().dataFolder(store));
+    }
+    startStores();
+    save(club, SHOW, "ann", 0);
+
+    club.start("s1");
+    letTheSiteHearTheStores();
+    save(club, SHOW, "ann", 1);
+
+    assertThat(client.count(new DeleteRequest("ann", null))).isEqualTo(2);
+  }
+
+  @Test
+  void aRestartedSiteRepeatsADeleteInItsShowOnly() throws IOException {
+    soon(() -> client.delete(new DeleteRequest("ann", SHOW.toString())));
+    club.start("s1");
+    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
+    club.stop("s1");
+    restartStoresOnCopies();
+
+    club.start("s1");
+
+    soon(() -> assertThat(client.count(new DeleteRequest("ann", SHOW.toString()))).isZero());
+    assertThat(client.count(new DeleteRequest("ann", null))).isOne();
+    assertThat(client.count(new DeleteRequest("bob", null))).isEqualTo(2);
+  }
+
+  @Test
+  @KnownBug(journal = "restored-stores-undo-show-delete", failsWith = "shows in the stores")
+  void aShowStaysDeletedIfASiteKnowsOfIt() throws IOException {
+    soon(() -> client.deleteShow(SHOW.toString(), Instant.now()));
+    club.start("s1");
+    letTheSiteHearTheStores();
+
+    restartStoresOnCopies();
+    letTheSiteHearTheStores();
+
+    assertThat(client.shows()).as("shows in the stores").containsExactly(OTHER_SHOW.toString());
+  }
+
+  @Test
   void aRestoreNamesADeletedShowThatIsBack() throws IOException {
     String backup = folder.resolve("backup").toString();
     soon(() -> client.deleteShow(SHOW.toString(), Instant.now()));
@@ -87,6 +132,13 @@ class RestoredFoldersTest {
 
     assertThat(club.lumen(3, "traces restore", backup, "--despite-silent-sites"))
         .contains("with --show " + SHOW);
+  }
+
+  /** A site asks the stores for their deletes before it answers a query. */
+  private void letTheSiteHearTheStores() {
+    try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
+      soon(() -> operator.call("s1", "GET", "/v1/viewings?viewer=bob&show=&since=&until=", new byte[0]));
+    }
   }
 
   private void restartStoresOnCopies() throws IOException {

@@ -142,6 +142,11 @@ public final class Deletes {
     return eraserOf(show, viewer, generation(show)) != null;
   }
 
+  /** How many there are. */
+  public int namelessBans() {
+    return namelessBans.size();
+  }
+
   /** The tombstone that the entry deserves, if it is a chunk under a {@link NamelessBan}. */
   public Optional<Tombstone> namelessBanOf(Entry entry) {
     return entry instanceof Chunk ? NamelessBan.named(entry, namelessBans) : Optional.empty();

@@ -6,6 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.traces.BanReceipts;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.server.DeletesFeed;
 import com.lumendome.traces.wire.ClockReading;
@@ -35,15 +36,22 @@ final class DeleteWatch {
     CompletableFuture<byte[]> get(String store, String target);
   }
 
+  /** Is shown a store's whole list, and returns false if it must see that again. */
+  interface Audit {
+    boolean passes(String store, String tag, Set<String> keys);
+  }
+
   private final Supplier<List<List<String>>> groups;
   private final Stores stores;
+  private final Audit audit;
   private final AgreedClock clock;
   private final Map<String, String> tagsByStore = new ConcurrentHashMap<>();
   private DeletedViewers known = DeletedViewers.NONE;
 
-  DeleteWatch(Supplier<List<List<String>>> groups, Stores stores, AgreedClock clock) {
+  DeleteWatch(Supplier<List<List<String>>> groups, Stores stores, Audit audit, AgreedClock clock) {
     this.groups = groups;
     this.stores = stores;
+    this.audit = audit;
     this.clock = clock;
   }
 
@@ -95,7 +103,8 @@ final class DeleteWatch {
 
   /** A store's list only grows, so the pages hold at least what the first one's tag stands for. */
   private void hear(String store, List<Long> offsetsMs, Map<Long, Long> uptimesMs) {
-    DeletesFeed.News first = page(store, String.join(",", Set.copyOf(tagsByStore.values())), "");
+    Set<String> tags = Set.copyOf(tagsByStore.values());
+    DeletesFeed.News first = page(store, String.join(",", tags), "");
     offsetsMs.add(clock.offsetOf(first.nowMs()));
     ClockReading clocks = first.clocks();
     if (clocks != null) {
@@ -107,8 +116,14 @@ final class DeleteWatch {
       keys.addAll(more.viewers().keys());
       after = more.next();
     }
+    if (!known().keys().containsAll(keys)) {
+      // A store that is put back to an earlier list must not pass by that list's tag.
+      tagsByStore.replaceAll((_, tag) -> BanReceipts.haveOneIssuer(tag, first.tag()) ? "" : tag);
+    }
     learn(new DeletedViewers(keys));
-    tagsByStore.put(store, first.tag());
+    if (tags.contains(first.tag()) || audit.passes(store, first.tag(), keys)) {
+      tagsByStore.put(store, first.tag());
+    }
   }
 
   private DeletesFeed.News page(String store, String unless, String after) {

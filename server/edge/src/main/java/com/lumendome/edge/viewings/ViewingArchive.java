@@ -53,7 +53,7 @@ final class ViewingArchive {
   /** Ended, and not yet on the disk. Guarded by this, as are the next two. */
   private final List<ViewingRecord> unwritten = new ArrayList<>();
 
-  private boolean recovered;
+  private volatile boolean recovered;
   private int roundsToSave;
 
   /** The file of open viewings is written whole, so goodbyes rewrite it at most once a round. */
@@ -130,9 +130,11 @@ final class ViewingArchive {
     return !deletes.get().equals(handled);
   }
 
-  /** All that this site has ever learned. */
+  /** All that this site has ever learned. Once that has been read, it waits for no disk. */
   DeletedViewers deleted() throws IOException {
-    recover();
+    if (!recovered) {
+      recover();
+    }
     return erased.and(deletes.get());
   }
 

@@ -11,6 +11,7 @@ import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Turns;
 import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.server.DeletesFeed;
 import io.micrometer.core.instrument.Gauge;
@@ -85,6 +86,9 @@ public final class ViewingDesk implements AutoCloseable {
         new DeleteWatch(
             () -> node.cluster().traceIds(),
             (store, target) -> node.client().get(store, target, STALL_MS),
+            new LostDeletes(
+                this::everDeleted,
+                (store, body) -> node.client().post(store, DeletesFeed.RECEIPTS_PATH, body, STALL_MS)),
             wall);
     viewings =
         new Viewings(
@@ -235,6 +239,15 @@ public final class ViewingDesk implements AutoCloseable {
       node.parts().works(PART);
     } catch (IOException | UncheckedIOException e) {
       node.parts().fails(PART, Causes.describe(e));
+    }
+  }
+
+  /** With a disk that cannot be read, it is what the site has learned since its start. */
+  private DeletedViewers everDeleted() {
+    try {
+      return archive.deleted();
+    } catch (IOException e) {
+      return deletes.known();
     }
   }
 }

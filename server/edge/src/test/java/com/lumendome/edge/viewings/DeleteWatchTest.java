@@ -30,7 +30,7 @@ class DeleteWatchTest {
   private Instant own = NOW;
   private final AgreedClock clock = new AgreedClock(() -> own, () -> 0);
   private final DeleteWatch watch =
-      new DeleteWatch(() -> List.of(List.of("a", "b", "c")), this::get, clock);
+      new DeleteWatch(() -> List.of(List.of("a", "b", "c")), this::get, (_, _, _) -> true, clock);
 
   @Test
   void havingHeardTheStoresOnceIsNotEnoughForALaterQuery() {

@@ -21,6 +21,11 @@ public record GroupHeads(Map<Long, Long> byStream) {
     return new GroupHeads(second);
   }
 
+  /** Whether these are older copies of the disks that had the other heads, and not new disks. */
+  boolean areRolledBackFrom(GroupHeads other) {
+    return !follow(other) && other.byStream.keySet().stream().anyMatch(byStream::containsKey);
+  }
+
   /** Whether these are the disks that had the earlier heads, and not empty ones or older copies. */
   boolean follow(GroupHeads earlier) {
     return !earlier.byStream.isEmpty()

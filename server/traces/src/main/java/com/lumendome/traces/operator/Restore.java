@@ -102,6 +102,7 @@ public final class Restore {
   private final Set<Digest> despiteDelete;
   private final Optional<Viewers> viewers;
   private final Set<Entry> backedUp;
+  private final List<GroupHeads> headsAtBackup;
   private final SiteDeletes sites;
   private final DeletedShows deletedShows;
   private final List<String> doubts = new ArrayList<>();
@@ -118,6 +119,7 @@ public final class Restore {
     this.client = client;
     groups = new StoreGroups(cluster.traceIds());
     backedUp = backup.deletes();
+    headsAtBackup = Objects.requireNonNullElse(backup.summary().heads(), List.of());
     sites = SiteDeletes.ask(cluster);
     deletedShows =
         new DeletedShows(
@@ -126,13 +128,12 @@ public final class Restore {
             Stream.concat(sites.viewers().ofShows().stream(), client.log().showHistory().stream()));
     known = learn();
     if (!choices.despiteSilentSites()) {
-      checkNoDeleteIsMissed(backup.summary(), map);
+      checkNoDeleteIsMissed(map);
     }
   }
 
   /** No site is needed while every group has all that it had at the backup. */
-  private void checkNoDeleteIsMissed(Backup.Summary backup, KnownMap map) throws IOException {
-    List<GroupHeads> then = Objects.requireNonNullElse(backup.heads(), List.of());
+  private void checkNoDeleteIsMissed(KnownMap map) throws IOException {
     Optional<String> unasked =
         sites.silent().isEmpty()
             ? map.doubt().map(doubt -> doubt + ". Mend that")
@@ -140,7 +141,7 @@ public final class Restore {
                 "these sites, which would know them, did not answer: %s. Start them"
                     .formatted(String.join(", ", sites.silent())));
     if (unasked.isPresent()
-        && !client.heads().stream().allMatch(now -> then.stream().anyMatch(now::follow))) {
+        && !client.heads().stream().allMatch(now -> headsAtBackup.stream().anyMatch(now::follow))) {
       throw new IOException(
           "nothing was restored. The stores may have lost deletes since the backup, and %s, or add --despite-silent-sites"
               .formatted(unasked.get()));
@@ -304,15 +305,20 @@ public final class Restore {
     Set<Entry> notes = new HashSet<>();
     Set<Entry> history = new HashSet<>();
     Set<Digest> doubted = new HashSet<>();
+    // Older copies of the disks have not carried out a delete, whatever this machine has logged.
+    boolean rolledBack =
+        client.heads().stream()
+            .anyMatch(now -> headsAtBackup.stream().anyMatch(now::areRolledBackFrom));
     for (ShowDelete delete :
         backedUp.stream().flatMap(it -> ShowDelete.recordedIn(it).stream()).toList()) {
       Digest show = delete.show();
       // What only the sites know, an earlier restore may have missed.
       boolean news = !knownHere.contains(delete.record());
       boolean open =
-          stores.has(RestoreNote.DOUBTED.on(delete))
+          stores.generation(show) < delete.generation()
               && !stores.has(RestoreNote.DISMISSED.on(delete))
-              && stores.generation(show) < delete.generation();
+              && (stores.has(RestoreNote.DOUBTED.on(delete))
+                  || (rolledBack && client.countShow(show) > 0));
       if (news && !deletedShows.remembered().contains(delete.record())) {
         history.add(RestoreNote.IMPORTED.on(delete));
       }
@@ -330,8 +336,8 @@ public final class Restore {
     sendToEveryGroup(notes);
     for (Digest show : doubted) {
       doubts.add(
-          "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup, delete the show's traces. Either way, then restore this one with --despite-delete %s"
-              .formatted(show, show));
+          "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup or copy of the stores, delete the show's traces with --show %s. Either way, then restore this one with --despite-delete %s"
+              .formatted(show, show, show));
     }
   }
 
@@ -351,7 +357,13 @@ public final class Restore {
     if (bans.isEmpty()) {
       return 0;
     }
+    // Stores that have the bans erase by themselves, and then nothing would be left to count.
+    long erased = repeatDeletesOfHeldViewers();
     sendToEveryGroup(bans);
+    return erased + repeatDeletesOfHeldViewers();
+  }
+
+  private long repeatDeletesOfHeldViewers() throws IOException {
     MergedRead read = client.readAll();
     long erased = repeatDeletes(Stream.generate(read::next).takeWhile(Objects::nonNull));
     TraceClient.checkAnswered(read.gaps());

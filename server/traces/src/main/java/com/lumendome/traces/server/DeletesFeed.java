@@ -1,16 +1,21 @@
 package com.lumendome.traces.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
+import com.lumendome.traces.BanReceipts;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.NamelessBan;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
@@ -31,13 +36,19 @@ public final class DeletesFeed {
   /** Where a site tells the operator what it has learned, in the same pages. */
   public static final String SITE_PATH = "/v1/viewings/deleted";
 
-  /** About 2.6 MB, well within what a node takes in one answer. */
+  /** Takes lines of {@link BanReceipts}, and answers once two stores have those deletes again. */
+  public static final String RECEIPTS_PATH = "/v1/traces/deleted/receipts";
+
+  /** About 170 kB. */
+  public static final int MAX_RECEIPTS = 1_000;
+
+  /** Up to 3.5 MB, well within what a node takes in one answer. */
   private static final int PAGE_KEYS = 20_000;
 
   /**
    * A store's answer.
    *
-   * @param tag equal for equal deletes
+   * @param tag equal for equal deletes in one group
    * @param viewers none if the asker has named this tag
    * @param next the {@code after} of the next page, if there is one
    * @param nowMs the store's clock, since 1970
@@ -66,52 +77,87 @@ public final class DeletesFeed {
     }
   }
 
-  private record Copy(String tag, List<Tombstone> tombstones) {}
+  /** Returns once two stores have synced the notes. */
+  interface Saver {
+    long save(List<Tombstone> notes) throws ExecutionException, InterruptedException;
+  }
+
+  private record Copy(String tag, BanReceipts receipts, List<Tombstone> tombstones) {}
 
   private record Listing(String tag, NavigableSet<String> keys) {}
 
   private final Node node;
   private final TraceStore store;
   private final Supplier<ClockReading> clock;
+  private final Saver saver;
 
   /** Kept, so that the names are not hashed again for each page and each site. */
   private volatile Listing latest = new Listing("", new TreeSet<>());
 
-  private DeletesFeed(Node node, TraceStore store, Supplier<ClockReading> clock) {
+  private DeletesFeed(Node node, TraceStore store, Supplier<ClockReading> clock, Saver saver) {
     this.clock = clock;
+    this.saver = saver;
     this.node = node;
     this.store = store;
   }
 
-  static void install(Node node, TraceStore store, Supplier<ClockReading> clock) {
-    node.routes().get(PATH, Access.NODE, new DeletesFeed(node, store, clock)::answer);
+  static void install(Node node, TraceStore store, Supplier<ClockReading> clock, Saver saver) {
+    DeletesFeed feed = new DeletesFeed(node, store, clock, saver);
+    node.routes().get(PATH, Access.NODE, feed::answer).post(RECEIPTS_PATH, Access.NODE, feed::redeem);
   }
 
   private Response answer(Request request) throws ExecutionException, InterruptedException {
     List<String> known = List.of(request.query("unless").orElse("").split(",", -1));
     Listing kept = latest;
-    Predicate<String> needless = tag -> known.contains(tag) || tag.equals(kept.tag());
-    Optional<Copy> held =
-        node.loop().call(_ -> store.deletes().map(all -> copy(all, needless))).get();
-    Copy copy = held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
+    Copy copy = copyUnless(tag -> known.contains(tag) || tag.equals(kept.tag()));
     NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
     ClockReading now = clock.get();
     return Response.json(
         News.page(copy.tag(), keys, request.query("after").orElse(""), now.wallMs()).with(now));
   }
 
+  private Response redeem(Request request) throws ExecutionException, InterruptedException {
+    List<String> receipts =
+        new String(request.body(), UTF_8).lines().limit(MAX_RECEIPTS + 1L).toList();
+    if (receipts.size() > MAX_RECEIPTS) {
+      throw new BadInputException("a request holds up to " + MAX_RECEIPTS + " receipts");
+    }
+    Listing kept = latest;
+    Copy copy = copyUnless(kept.tag()::equals);
+    Set<String> held = keysOf(copy, kept);
+    List<Tombstone> lost =
+        receipts.stream()
+            .filter(receipt -> !held.contains(receipt))
+            .flatMap(receipt -> copy.receipts().redeem(receipt).stream())
+            .map(NamelessBan::note)
+            .toList();
+    return Response.json(saver.save(lost));
+  }
+
+  private Copy copyUnless(Predicate<String> needless)
+      throws ExecutionException, InterruptedException {
+    Optional<Copy> held =
+        node.loop().call(_ -> store.deletes().map(all -> copy(all, needless))).get();
+    return held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
+  }
+
   private NavigableSet<String> keysOf(Copy copy, Listing kept) {
     if (copy.tag().equals(kept.tag())) {
       return kept.keys();
     }
-    NavigableSet<String> keys = new TreeSet<>(DeletedViewers.of(copy.tombstones()).keys());
+    Set<String> deleted = DeletedViewers.of(copy.tombstones()).keys();
+    NavigableSet<String> keys = new TreeSet<>(deleted);
+    for (String key : deleted) {
+      NamelessBan.parse(key).flatMap(copy.receipts()::issue).ifPresent(keys::add);
+    }
     latest = new Listing(copy.tag(), keys);
     return keys;
   }
 
   /** On the store's thread. The names are hashed on the request's. */
-  private static Copy copy(Deletes deletes, Predicate<String> needless) {
-    String tag = Long.toHexString(deletes.fingerprint());
-    return new Copy(tag, needless.test(tag) ? List.of() : List.copyOf(deletes.all()));
+  private Copy copy(Deletes deletes, Predicate<String> needless) {
+    BanReceipts receipts = new BanReceipts(store.lineage());
+    String tag = receipts.tag(deletes.fingerprint());
+    return new Copy(tag, receipts, needless.test(tag) ? List.of() : List.copyOf(deletes.all()));
   }
 }

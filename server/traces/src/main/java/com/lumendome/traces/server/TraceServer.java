@@ -154,7 +154,7 @@ public final class TraceServer implements PeerMachine {
         .post(RESTORE_PATH, Access.OPERATOR, server::restore)
         .post(RESTORE_LEFT_OUT_PATH, Access.OPERATOR, server::restoreLeftOut)
         .post(FORGET_PATH, Access.OPERATOR, server::forget);
-    DeletesFeed.install(node, server.store, server::readClocks);
+    DeletesFeed.install(node, server.store, server::readClocks, server::save);
     node.readyUnless(server::problem);
     node.describeWith(() -> server.health);
     server.publishMetrics();

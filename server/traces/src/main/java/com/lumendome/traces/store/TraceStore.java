@@ -8,6 +8,7 @@ import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.disk.BanSweep;
 import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.ChunkCount;
 import com.lumendome.traces.disk.Ledger;
@@ -82,6 +83,7 @@ public final class TraceStore implements PeerMachine {
   private final GroupLineage lineage;
   private final PendingWrites pending;
   private final Purge purge;
+  private final BanSweep banSweep;
   private final ChunkAges ages;
 
   /** The heads at the start, until they have their notes. Earlier releases wrote none. */
@@ -127,6 +129,7 @@ public final class TraceStore implements PeerMachine {
     this.lineage = new GroupLineage(config, ledger, left, right);
     this.pending = new PendingWrites(ledger, peers);
     this.purge = new Purge(ledger, storage);
+    this.banSweep = new BanSweep(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
     unnotedHeads = new TreeMap<>(ledger.heads());
     hasRoom = storage.hasRoom();
@@ -203,6 +206,9 @@ public final class TraceStore implements PeerMachine {
         Map.Entry<Long, Long> head = unnotedHeads.firstEntry();
         ledger.noteLeftOut(head.getKey(), head.getValue());
         unnotedHeads.remove(head.getKey());
+      }
+      if (readiness.remembersDeletes()) {
+        banSweep.tick();
       }
       purge.tick(nowUs);
       squeezesIn = lacksLittle() && storage.makeRoomToErase();
@@ -494,6 +500,7 @@ public final class TraceStore implements PeerMachine {
     ledger.reload();
     exchange.startOver();
     purge.startOver();
+    banSweep.startOver();
     pending.turnAllAway();
   }
 }

@@ -62,6 +62,24 @@ class FinalDeleteTest {
     assertThat(group.result(Chunks.of("bob", 0))).isEqualTo(SAVED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBanWithoutANameErasesItsViewerAndNoOther(boolean restarted) {
+    for (int i = 1_000; i < 2_000; i++) {
+      group.saveAt("a", Chunks.of("v" + i, 0));
+    }
+    group.run(2);
+    Tombstone ban = NamelessBan.of(new Tombstone(Tombstone.EVERY_SHOW, "v1997")).note();
+    assertThat(group.await(group.saveAt("a", ban))).isEqualTo(SAVED);
+    if (restarted) {
+      Group.ONE.getFirst().forEach(group::reboot);
+    }
+    group.run(5);
+    for (String store : Group.ONE.getFirst()) {
+      assertThat(group.held(store)).hasSize(999).doesNotContain(Chunks.id(Chunks.of("v1997", 0)));
+    }
+  }
+
   @Test
   void aChunkThatWasCopiedBeforeTheDeleteIsNotCalledSavedAfterIt() {
     group.saveAt("c", CHUNK);
