@@ -137,7 +137,10 @@ class RestoredFoldersTest {
   /** A site asks the stores for their deletes before it answers a query. */
   private void letTheSiteHearTheStores() {
     try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
-      soon(() -> operator.call("s1", "GET", "/v1/viewings?viewer=bob&show=&since=&until=", new byte[0]));
+      soon(
+          () ->
+              operator.call(
+                  "s1", "GET", "/v1/viewings?viewer=bob&show=&since=&until=", new byte[0]));
     }
   }
 

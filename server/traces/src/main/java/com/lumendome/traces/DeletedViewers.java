@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  * Whose data has been deleted, for sites, which keep records of their own. It holds no names.
  *
  * @param keys each that of a {@link NamelessBan}; or {@code show}, a space, and a line of the
- *     {@link ShowHistory}. Those cover no record, and are kept for a restore; or one of the
- *     {@link BanReceipts}
+ *     {@link ShowHistory}. Those cover no record, and are kept for a restore; or one of the {@link
+ *     BanReceipts}
  */
 public record DeletedViewers(Set<String> keys) {
   public static final DeletedViewers NONE = new DeletedViewers(Set.of());

@@ -38,7 +38,11 @@ record LostDeletes(
       }
       return lost.isEmpty();
     } catch (CompletionException | CancellationException e) {
-      LOG.warn("{} lacks {} deletes, and has yet to take them back: {}", store, lost.size(), Causes.describe(e));
+      LOG.warn(
+          "{} lacks {} deletes, and has yet to take them back: {}",
+          store,
+          lost.size(),
+          Causes.describe(e));
       return false;
     }
   }

@@ -88,7 +88,8 @@ public final class ViewingDesk implements AutoCloseable {
             (store, target) -> node.client().get(store, target, STALL_MS),
             new LostDeletes(
                 this::everDeleted,
-                (store, body) -> node.client().post(store, DeletesFeed.RECEIPTS_PATH, body, STALL_MS)),
+                (store, body) ->
+                    node.client().post(store, DeletesFeed.RECEIPTS_PATH, body, STALL_MS)),
             wall);
     viewings =
         new Viewings(

@@ -103,7 +103,9 @@ public final class DeletesFeed {
 
   static void install(Node node, TraceStore store, Supplier<ClockReading> clock, Saver saver) {
     DeletesFeed feed = new DeletesFeed(node, store, clock, saver);
-    node.routes().get(PATH, Access.NODE, feed::answer).post(RECEIPTS_PATH, Access.NODE, feed::redeem);
+    node.routes()
+        .get(PATH, Access.NODE, feed::answer)
+        .post(RECEIPTS_PATH, Access.NODE, feed::redeem);
   }
 
   private Response answer(Request request) throws ExecutionException, InterruptedException {

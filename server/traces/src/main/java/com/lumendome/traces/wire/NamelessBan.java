@@ -11,8 +11,8 @@ import java.util.stream.Stream;
 
 /**
  * A viewer's delete as sites remember it. A restore or a site hands it back to stores that have
- * lost the tombstone, as a note that refuses chunks. A store that holds one learns the name from it,
- * and writes the tombstone again.
+ * lost the tombstone, as a note that refuses chunks. A store that holds one learns the name from
+ * it, and writes the tombstone again.
  *
  * @param key the digest of the viewer's name, a slash, and a show's id or zeros for all shows
  */
