@@ -6,6 +6,6 @@
 
 **Cause.** `ShowingOffice.cancel` answers once the log has committed. Unlike `revoke` and `unpublish`, the command never calls `AccessClient.confirm`, so it cannot name the site.
 
-**Fix.** After the cancel, the command reads the log and waits for every site to reach that index. It exits with 3, and names those that did not. Origins are not asked, since they read the log before each sale.
+**Fix.** After the cancel, the command reads the log and waits for every site to reach that index. It exits with 3, and names those that did not. Origins were not asked at first, which was [a mistake](cancel-passes-cut-off-origin.md).
 
 **Test.** `ControlLogIT.aCancelNamesTheSiteThatHasNotConfirmedIt`.

@@ -162,6 +162,15 @@ class ControlLogIT {
 
   @Test
   void aCancelNamesTheSiteThatHasNotConfirmedIt() throws Exception {
+    cancelWhileSilent("s1");
+  }
+
+  @Test
+  void andTheOriginThatCouldVouchForAStartingSite() throws Exception {
+    cancelWhileSilent("origin2");
+  }
+
+  private void cancelWhileSilent(String node) throws Exception {
     origin.close();
     start("origin1");
     awaitStatus("origin1 +origin +ready");
@@ -170,9 +179,9 @@ class ControlLogIT {
         .exitsWith(0);
 
     try (ServerSocket silent = new ServerSocket()) {
-      silent.bind(cluster.member("s1").address().resolve());
+      silent.bind(cluster.member(node).address().resolve());
       assertThat(lumen("showing", "cancel", "cluster.yaml", "gala").exitsWith(3))
-          .contains("gala is cancelled", "not confirmed by s1");
+          .contains("gala is cancelled", "not confirmed by " + node);
     }
   }
 

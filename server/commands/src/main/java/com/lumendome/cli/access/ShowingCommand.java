@@ -147,18 +147,22 @@ public final class ShowingCommand {
       return name + " is cancelled.";
     }
 
-    /** A site that is cut off goes on with the showing. */
+    /**
+     * A site that is cut off goes on with the showing, and so does one that starts beside a cut-off
+     * origin.
+     */
     @Override
     int report(String answer, ClusterFile cluster) {
       AccessClient.Delivery delivery;
       try (ControlClient log = new ControlClient(cluster)) {
         long index = log.readIndex().join();
         delivery =
-            AccessClient.confirmAtSites(clusterFile.readCommitted(), AccessReport.TIMEOUT, index);
+            AccessClient.confirmEverywhere(
+                clusterFile.readCommitted(), AccessReport.TIMEOUT, index, List.of());
       } catch (CompletionException e) {
         delivery =
             new AccessClient.Delivery(
-                0, List.of(), List.of("any site: " + Causes.describe(e)), List.of());
+                0, List.of(), List.of("any node: " + Causes.describe(e)), List.of());
       }
       return AccessReport.print(delivery, answer, spec.commandLine());
     }

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Asks the origins and sites, for the operator, what they have from the control log. */
@@ -86,35 +85,21 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    */
   public static Delivery confirmEverywhere(
       KnownMap map, Duration silence, long index, List<String> shows) {
-    return deliver(map, silence, all -> all.confirm(index, shows));
-  }
-
-  /** The same at the sites alone, for a change that origins read before each sale. */
-  public static Delivery confirmAtSites(KnownMap map, Duration silence, long index) {
-    List<Member> sites = map.cluster().sites().stream().map(SiteSpec::member).toList();
-    return deliver(map, silence, all -> all.confirm(sites, new Commit(index, List.of())));
-  }
-
-  private static Delivery deliver(
-      KnownMap map, Duration silence, Function<AccessClient, Delivery> confirming) {
     try (OperatorClient client = new OperatorClient(map.cluster(), silence)) {
-      Delivery known = confirming.apply(new AccessClient(map.cluster(), client));
+      Delivery known = new AccessClient(map.cluster(), client).confirm(index, shows);
       List<String> inDoubt = new ArrayList<>(known.inDoubt);
       map.doubt().ifPresent(doubt -> inDoubt.add("every node: " + doubt));
       return new Delivery(known.connectionsEnded, known.down, inDoubt, known.left);
     }
   }
 
-  /** Waits for each origin and site to act on a revocation, or on the unpublishing of the shows. */
+  /** Waits for each origin and site to act on a change, and on the unpublishing of the shows. */
   public Delivery confirm(long index, List<String> shows) {
-    return confirm(followers(), new Commit(index, shows));
-  }
-
-  private Delivery confirm(List<Member> nodes, Commit commit) {
+    Commit commit = new Commit(index, shows);
     List<String> inDoubt = new ArrayList<>();
     List<String> left = new ArrayList<>();
     int ended = 0;
-    List<Member> down = nodes;
+    List<Member> down = followers();
     // A node that was not running may have started since, and caught up from one that lacked the
     // change. So it is asked again once the others have it.
     for (int round = 0; round < 2; round++) {
