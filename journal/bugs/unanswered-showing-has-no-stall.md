@@ -11,3 +11,7 @@
 **Cost.** On a device whose clock is fast, the figure is too high until a site answers, and then falls.
 
 **Open.** The attempt, c8576a59, was undone, since `ModuleBoundariesTest` lets no player read the wall clock.
+
+Without that clock, a player that has heard from no site cannot tell the lobby from the show: it has the same ticket and the same silence in both. To count from its own opening would call a wait in the lobby a stall, which `ShowingClockTest.aSlowWayIntoTheLobbyIsNoStall` forbids. The ticket's dates say only that the present is later than the sale, which is of no use for a ticket that was sold well before the start.
+
+**Test.** `HeadsetCallsTest.theWaitForAShowingThatHasStartedIsAStall` is expected to fail. `theWaitForAShowIsAStall` is its control.

@@ -9,6 +9,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Pose;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.player.PlaybackState;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -41,6 +43,34 @@ class HeadsetCallsTest implements Transport.Socket {
             .isInstanceOf(BadInputException.class)
             .hasMessageContaining("another showing");
       }
+    }
+  }
+
+  @Test
+  void theWaitForAShowIsAStall() throws InterruptedException {
+    assertThat(stalledUsBySecondDial(ticket(""))).isPositive();
+  }
+
+  @Test
+  @KnownBug(journal = "unanswered-showing-has-no-stall", failsWith = "stall since the start")
+  void theWaitForAShowingThatHasStartedIsAStall() throws InterruptedException {
+    String gala = ",\"showing\":\"gala\",\"start_ms\":" + System.currentTimeMillis();
+    assertThat(stalledUsBySecondDial(ticket(gala))).as("stall since the start").isPositive();
+  }
+
+  private long stalledUsBySecondDial(String ticket) throws InterruptedException {
+    CountDownLatch dials = new CountDownLatch(2);
+    Viewing unanswered =
+        new Viewing(ticket, "wss://127.0.0.1:1")
+            .startAt(Duration.ZERO, Duration.ZERO)
+            .transport(
+                (_, _) -> {
+                  dials.countDown();
+                  return this;
+                });
+    try (HeadsetPlayer player = unanswered.open()) {
+      assertThat(dials.await(60, SECONDS)).isTrue();
+      return player.stats().stalledUs();
     }
   }
 
