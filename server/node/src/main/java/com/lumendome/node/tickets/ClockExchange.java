@@ -46,6 +46,12 @@ final class ClockExchange implements AutoCloseable {
   /** The times in a slower answer may be as old as a pause of this node was long. */
   private static final int PROMPT_MS = 1_500;
 
+  /** The middle of so quick an exchange is off by half of a showing's 100 ms at most. */
+  private static final int QUICK_MS = 100;
+
+  /** Round trips that differ by no more are taken for the network's own. */
+  private static final int ALIKE_MS = 20;
+
   /** The file is written anew only once it is this far off. */
   private static final long SAVED_ERROR_MS = 1_000;
 
@@ -177,10 +183,28 @@ final class ClockExchange implements AutoCloseable {
                 id ->
                     hear(id)
                         .thenCompose(
-                            taken -> taken ? CompletableFuture.completedFuture(true) : hear(id)))
+                            taken -> taken ? CompletableFuture.completedFuture(true) : hearUntilSteady(id, 0, nowMs() + PROMPT_MS)))
             .map(heard -> heard.exceptionally(_ -> false))
             .toList();
     return !asked.stream().map(CompletableFuture::join).toList().contains(false);
+  }
+
+  /**
+   * Says whether an answer was taken. A slow exchange may have waited on one way only, for a core or
+   * a new connection, so it is repeated until two in a row are alike or the time is up.
+   */
+  private CompletableFuture<Boolean> hearUntilSteady(String partner, long lastTripMs, long untilMs) {
+    long askedMs = nowMs();
+    return hear(partner)
+        .thenCompose(
+            taken -> {
+              long nowMs = nowMs();
+              long tripMs = nowMs - askedMs;
+              boolean steady = tripMs <= QUICK_MS || Math.abs(tripMs - lastTripMs) <= ALIKE_MS;
+              return steady || nowMs >= untilMs || asker.isInterrupted()
+                  ? CompletableFuture.completedFuture(taken)
+                  : hearUntilSteady(partner, tripMs, untilMs).handle((_, _) -> taken);
+            });
   }
 
   /**

@@ -123,7 +123,7 @@ public final class NodeAccess {
     return informed();
   }
 
-  /** Blocks until a site has asked the others for their clocks once, which takes 6 s at most. */
+  /** Blocks until a site has asked the others for their clocks once, which takes 9 s at most. */
   public void awaitClocks() {
     clocks.firstRound().join();
   }

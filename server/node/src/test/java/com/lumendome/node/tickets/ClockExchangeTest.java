@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +45,36 @@ class ClockExchangeTest {
       Optional<Instant> heard =
           await().atMost(Duration.ofSeconds(30)).until(clocks::slowest, Optional::isPresent);
       assertThat(heard.orElseThrow()).isAfter(Instant.now().minusSeconds(60));
+    }
+  }
+
+  @Test
+  void aSecondRequestThatIsHeldUpDoesNotPutAStartingSiteAhead(@TempDir Path folder)
+      throws Exception {
+    try (TestCluster cluster = new TestCluster(folder);
+        Node origin = new Node(cluster.path, "origin1", Role.ORIGIN);
+        Node site = new Node(cluster.path, "s1", Role.EDGE);
+        ClockExchange clocks = new ClockExchange(site, () -> 0, new OriginReleases())) {
+      AtomicInteger requests = new AtomicInteger();
+      origin
+          .routes()
+          .get(
+              ClockExchange.PATH,
+              Access.NODE,
+              _ -> {
+                if (requests.incrementAndGet() == 2) {
+                  await().pollDelay(Duration.ofMillis(600)).until(() -> true);
+                }
+                OriginClocks.Reading now =
+                    new OriginClocks.Reading(System.currentTimeMillis(), 0, 0L);
+                return Response.json(new ClockExchange.Told(Map.of("origin1", now), true));
+              });
+      origin.start();
+      site.start();
+
+      clocks.firstRound().get(30, TimeUnit.SECONDS);
+      assertThat(clocks.timeAt("origin1")).isPresent();
+      assertThat(clocks.likeliestTimeAt("origin1")).isBefore(Instant.now().plusMillis(100));
     }
   }
 }
