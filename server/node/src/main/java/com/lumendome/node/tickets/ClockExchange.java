@@ -183,17 +183,21 @@ final class ClockExchange implements AutoCloseable {
                 id ->
                     hear(id)
                         .thenCompose(
-                            taken -> taken ? CompletableFuture.completedFuture(true) : hearUntilSteady(id, 0, nowMs() + PROMPT_MS)))
+                            taken ->
+                                taken
+                                    ? CompletableFuture.completedFuture(true)
+                                    : hearUntilSteady(id, 0, nowMs() + PROMPT_MS)))
             .map(heard -> heard.exceptionally(_ -> false))
             .toList();
     return !asked.stream().map(CompletableFuture::join).toList().contains(false);
   }
 
   /**
-   * Says whether an answer was taken. A slow exchange may have waited on one way only, for a core or
-   * a new connection, so it is repeated until two in a row are alike or the time is up.
+   * Says whether an answer was taken. A slow exchange may have waited on one way only, for a core
+   * or a new connection, so it is repeated until two in a row are alike or the time is up.
    */
-  private CompletableFuture<Boolean> hearUntilSteady(String partner, long lastTripMs, long untilMs) {
+  private CompletableFuture<Boolean> hearUntilSteady(
+      String partner, long lastTripMs, long untilMs) {
     long askedMs = nowMs();
     return hear(partner)
         .thenCompose(

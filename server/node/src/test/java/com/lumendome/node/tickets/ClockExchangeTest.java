@@ -69,7 +69,10 @@ class ClockExchangeTest {
                     new OriginClocks.Reading(System.currentTimeMillis(), 0, 0L);
                 return Response.json(new ClockExchange.Told(Map.of("origin1", now), true));
               });
+      origin.routes().get("/v1/warm", Access.NODE, _ -> Response.json(Map.of()));
       origin.start();
+      // A JVM's first handshake may take longer than the first round waits.
+      site.client().get("origin1", "/v1/warm", 30_000).join();
       site.start();
 
       clocks.firstRound().get(30, TimeUnit.SECONDS);
