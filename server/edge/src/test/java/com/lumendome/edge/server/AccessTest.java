@@ -123,6 +123,7 @@ class AccessTest {
   void aPassOutlivesItsTicketTheOriginsTheLogAndItsSite() throws Exception {
     start("origin1", "s1");
     awaitSales();
+    awaitOpen("s1");
     String ticket = ticket("ann", 4);
     String pass = next(Renewed.class, connect("s1", ticket)).ticket();
 
@@ -196,7 +197,8 @@ class AccessTest {
     start("origin1", "s1", "s2");
     awaitSales();
     String ticket = ticket("ann", 600);
-    awaitInformed("s1", "s2");
+    awaitOpen("s1");
+    awaitOpen("s2");
     stop("registrar2");
 
     assertThatThrownBy(() -> ticket("bob", 600)).hasMessageContaining("no ticket was sold");
@@ -603,6 +605,15 @@ class AccessTest {
     }
   }
 
+  /** A site has no room until it has heard that no other machine holds its link. */
+  private void awaitOpen(String site) {
+    awaitInformed(site);
+    await()
+        .atMost(WAIT)
+        .until(
+            () -> operator.get(site, "/v1/status", JsonNode.class).at("/detail/link_rate").asDouble(0) > 0);
+  }
+
   private double indexAt(String id) {
     return nodes.get(id).metrics().get("lumen.control.index").gauge().value();
   }
@@ -625,7 +636,7 @@ class AccessTest {
   }
 
   private TestViewer watch(String site, String ticket) {
-    awaitInformed(site);
+    awaitOpen(site);
     TestViewer viewer = connect(site, ticket);
     next(Welcome.class, viewer);
     return viewer;
@@ -695,6 +706,7 @@ class AccessTest {
                 if (type.isInstance(message)) {
                   return Optional.of(type.cast(message));
                 }
+                assertThat(message).as("before a %s", type.getSimpleName()).isNotInstanceOf(Goodbye.class);
               }
               Bid bid = new Bid(++counter, false, PLAYHEAD, LINK, 5, Pose.FRONT, List.of());
               viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(bid)), true);
