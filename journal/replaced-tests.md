@@ -107,5 +107,5 @@ Another model that wrote none of the changes read them, and ran nothing.
 | `RehearsalTest` has the text of 0.6.0 again | **Weaker in effect,** since [the rehearsal waits](bugs/first-rehearsal-seats-nobody.md) for what it asserts |
 | The campaign's plan `upkeep` is unchanged | **Easier in effect,** since [`warm` outlasts the crash](bugs/warm-gives-up-on-restart.md) |
 | `LostTicketStoriesTest` notes an origin's return to 0.6.0 before the sale | **Weaker,** as the product is for 3 s. It no longer notes an unsure start, which is stricter |
-| `LinkLeaseTest`'s silent machine moved to `WaitingViewersTest` | Slightly weaker. No unit test sets its base layers against a floor |
+| `LinkLeaseTest`'s silent machine moved to `WaitingViewersTest` | Slightly weaker, and later **restored** as `SiblingsViewersTest#aSilentMachinesBaseLayersTakeRoomOnlyBeyondItsFloor` |
 | `DashboardNetworkIT`, `RunIT`, `SteeringStoriesTest`, `SecondFaultTest`, `InProcessCluster.soon`, the campaign's search of disks, and the rest | As strict, or stricter |

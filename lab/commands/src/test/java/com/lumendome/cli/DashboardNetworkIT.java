@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,11 +66,8 @@ class DashboardNetworkIT {
         browser.awaitText(VIEWERS, "^12$");
         int lost = viewersOfS2AsItFallsSilent(browser);
         browser.awaitText("#events li", "s2went silent, with " + lost + " viewer");
-        browser.await(
-            () ->
-                assertThat(numbers(browser.texts("#rows .badge[data-tone=takeover]")).sum())
-                    .isEqualTo(lost));
         browser.screenshot("partition");
+        int takenIn = mostTakenInUntilS2IsBack(browser);
         browser.awaitText("#node-events", "s2is up.*s2went silent, with");
         browser.awaitText("#totals [data-field=sites]", "2 / 2");
         browser.awaitText(VIEWERS, "^12$");
@@ -82,7 +80,7 @@ class DashboardNetworkIT {
         assertThat(browser.errors()).isEmpty();
 
         run.process().waitFor();
-        assertPlayersRecordedAtS2(lost);
+        assertPlayersRecordedAtS2(lost, takenIn);
       }
     }
   }
@@ -99,8 +97,22 @@ class DashboardNetworkIT {
     return counts.getLast();
   }
 
-  /** The page's last word from s2 is of the 2 s before the cut, in which a player may move. */
-  private void assertPlayersRecordedAtS2(int shown) throws IOException {
+  private static int mostTakenInUntilS2IsBack(Browser browser) {
+    List<Integer> sums = new ArrayList<>();
+    browser.await(
+        () -> {
+          sums.add(numbers(browser.texts("#rows .badge[data-tone=takeover]")).sum());
+          assertThat(String.join("", browser.texts("#node-events")))
+              .containsPattern("s2is up.*s2went silent");
+        });
+    return Collections.max(sums);
+  }
+
+  /**
+   * The page's last word from s2 is of the 2 s before the cut, in which a player may move. One that
+   * is away from its home may go back just then, and so be taken in by nobody.
+   */
+  private void assertPlayersRecordedAtS2(int shown, int takenIn) throws IOException {
     Path record = folder.resolve("out/record");
     long cutUs =
         lines(record, "run.txt").stream()
@@ -112,12 +124,15 @@ class DashboardNetworkIT {
     Map<String, Long> offsetsUs = new HashMap<>();
     Map<String, Long> cameUs = new HashMap<>();
     Map<String, Long> leftUs = new HashMap<>();
+    Map<String, String> homes = new HashMap<>();
     String player = "";
     for (String[] line : lines(record, "*.viewers")) {
       if (line[0].equals("@")) {
         player = line[1];
       } else if (line[0].equals("clock")) {
         offsetsUs.put(player, Long.parseLong(line[2]) - Long.parseLong(line[1]));
+      } else if (line[0].equals("dial")) {
+        homes.putIfAbsent(player, line[3]);
       } else if (line[0].equals("welcome") && line[3].equals("s2")) {
         cameUs.put(player + " " + line[2], Long.parseLong(line[1]) + offsetsUs.get(player));
       } else if (line[0].equals("close")) {
@@ -126,12 +141,17 @@ class DashboardNetworkIT {
     }
     int throughout = 0;
     int atTimes = 0;
+    int visitors = 0;
     for (Map.Entry<String, Long> came : cameUs.entrySet()) {
       long untilUs = leftUs.getOrDefault(came.getKey(), Long.MAX_VALUE);
       throughout += came.getValue() < sinceUs && untilUs > cutUs ? 1 : 0;
-      atTimes += came.getValue() < cutUs && untilUs > sinceUs ? 1 : 0;
+      if (came.getValue() < cutUs && untilUs > sinceUs) {
+        atTimes++;
+        visitors += homes.get(came.getKey().split(" ", -1)[0]).equals("s2") ? 0 : 1;
+      }
     }
     assertThat(shown).as("the viewers of s2").isBetween(throughout, atTimes);
+    assertThat(takenIn).as("taken in").isPositive().isBetween(shown - visitors, shown);
   }
 
   private static List<String[]> lines(Path record, String glob) throws IOException {

@@ -11,8 +11,20 @@ final class ViewerTotal {
   /** A move has succeeded or failed by then: a site keeps a place for no longer. */
   private static final long MOVE_MS = 3_000;
 
+  /** A viewer counts at two sites for less than this: a site drops one that is unheard for 4 s. */
+  private static final long TWICE_MS = 5_000;
+
   private final List<Integer> rounds = new ArrayList<>();
+  private final List<Total> totals = new ArrayList<>();
   private long allPlayedAtMs;
+
+  /**
+   * One round's outcome.
+   *
+   * @param median of three rounds, which leaves out one that fell in the midst of a move
+   * @param lasting the least median of the time in which a viewer can count twice
+   */
+  private record Total(long atMs, int median, int lasting) {}
 
   /**
    * Takes one round's sums.
@@ -27,10 +39,15 @@ final class ViewerTotal {
     if (rounds.size() > 3) {
       rounds.removeFirst();
     }
+    int median = rounds.stream().sorted().toList().get(rounds.size() / 2);
+    totals.removeIf(total -> total.atMs < nowMs - TWICE_MS);
+    int lasting = totals.stream().mapToInt(Total::median).reduce(median, Math::min);
+    totals.add(new Total(nowMs, median, lasting));
   }
 
-  /** The median of three rounds, which leaves out one that fell in the midst of a move. */
+  /** The latest median, but no more than has lately lasted. */
   int count() {
-    return rounds.stream().sorted().skip(rounds.size() / 2).findFirst().orElse(0);
+    int most = totals.stream().mapToInt(Total::lasting).max().orElse(0);
+    return totals.isEmpty() ? 0 : Math.min(totals.getLast().median, most);
   }
 }

@@ -143,6 +143,40 @@ class FleetStateTest {
   }
 
   @Test
+  void aViewerThatMovesBetweenTwoSitesAnswersCountsOnceWhileTheFirstAnswerStands() {
+    cluster = ring(2);
+    Reading beforeTheMove = rescuer(8, 0);
+    play(0, "s1", beforeTheMove);
+    play(6_000, "s2", rescuer(4, 0));
+    play(500, "s2", rescuer(5, 0));
+    play(500, "s1", beforeTheMove.aged(500));
+    assertThat(fleet.view("").viewers()).isEqualTo(12);
+  }
+
+  @Test
+  void aViewerCountsOnceUntilTheSiteThatItLeftUnheardDropsIt() {
+    cluster = ring(2);
+    play(0, "s1", rescuer(8, 0));
+    play(6_000, "s2", rescuer(4, 0));
+    play(4_000, "s2", rescuer(5, 0));
+    assertThat(fleet.view("").viewers()).isEqualTo(12);
+    play(500, "s1", rescuer(7, 0));
+    assertThat(fleet.view("").viewers()).isEqualTo(12);
+  }
+
+  @Test
+  void viewersThatComeBackCountAtOnceAndNewOnesWhenTheyHaveStayed() {
+    cluster = ring(1);
+    play(6_000, "s1", rescuer(12, 0));
+    play(2_000, "s1", rescuer(8, 0));
+    assertThat(fleet.view("").viewers()).isEqualTo(8);
+    play(1_000, "s1", rescuer(15, 0));
+    assertThat(fleet.view("").viewers()).isEqualTo(12);
+    play(5_000, "s1", rescuer(15, 0));
+    assertThat(fleet.view("").viewers()).isEqualTo(15);
+  }
+
+  @Test
   void aHostWhoseGuestsHaveYetToPlayIsNoSender() {
     var guests =
         new SteeringFigures(0, 2, List.of(new SteeringFigures.Viewers("s2", 2)), List.of());

@@ -611,7 +611,9 @@ class AccessTest {
     await()
         .atMost(WAIT)
         .until(
-            () -> operator.get(site, "/v1/status", JsonNode.class).at("/detail/link_rate").asDouble(0) > 0);
+            () ->
+                operator.get(site, "/v1/status", JsonNode.class).at("/detail/link_rate").asDouble(0)
+                    > 0);
   }
 
   private double indexAt(String id) {
@@ -706,7 +708,9 @@ class AccessTest {
                 if (type.isInstance(message)) {
                   return Optional.of(type.cast(message));
                 }
-                assertThat(message).as("before a %s", type.getSimpleName()).isNotInstanceOf(Goodbye.class);
+                assertThat(message)
+                    .as("before a %s", type.getSimpleName())
+                    .isNotInstanceOf(Goodbye.class);
               }
               Bid bid = new Bid(++counter, false, PLAYHEAD, LINK, 5, Pose.FRONT, List.of());
               viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(bid)), true);
