@@ -265,8 +265,12 @@ final class Failover {
     drop(connection, cause, nowUs);
   }
 
-  /** The site that plays keeps the viewer's place for a few seconds, so it is dialed first. */
+  /**
+   * For a new ticket, which no site has refused. The site that plays keeps the viewer's place for a
+   * few seconds, so it is dialed first.
+   */
   void closeToDialAgain() {
+    objections.clear();
     SiteConnection playing = connections.playing();
     if (playing != null) {
       sites.returnTo(playing.address);
@@ -372,7 +376,11 @@ final class Failover {
 
   private void objected(
       SiteConnection connection, PlayerException.Kind kind, Goodbye goodbye, long nowUs) {
-    objections.add(connection.address, new PlayerException(kind, goodbye.cause()), nowUs);
+    if (goodbye.untilOpenMs() > 0) {
+      objections.clear(); // Nothing is wrong with the ticket but its time.
+    } else {
+      objections.add(connection.address, new PlayerException(kind, goodbye.cause()), nowUs);
+    }
     failed(connection, goodbye.cause(), nowUs);
   }
 

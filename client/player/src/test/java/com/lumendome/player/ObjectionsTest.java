@@ -85,6 +85,49 @@ class ObjectionsTest {
   }
 
   @Test
+  void aPlayingPlayerWaitsForANewTicketThatIsNotOpenYet() {
+    PlayerRig rig = PlayerRig.playing(1, new Neighbor("near", 9));
+    rig.player.replaceTicket("early", rig.nowUs);
+    refuseAsEarlyUntil(11_000, rig);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.frame().positionUs()).as("the buffer plays").isEqualTo(9_000_000);
+
+    refuseAsEarlyUntil(63_000, rig);
+    assertThat(rig.player.state(rig.nowUs)).isEqualTo(PlaybackState.STALLED);
+    assertThat(rig.player.trouble(rig.nowUs).orElseThrow()).contains("opens at noon");
+    assertThat(rig.sockets).as("a dial a second").hasSizeLessThanOrEqualTo(61 + DialBudget.BURST);
+
+    int refused = rig.sockets.size();
+    rig.runTo(65_000);
+    rig.sockets.get(refused).welcome().base(10, 20);
+    rig.runTo(65_500);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.frame().segment()).isEqualTo(10);
+  }
+
+  private static void refuseAsEarlyUntil(int untilMs, PlayerRig rig) {
+    while (rig.nowUs < untilMs * 1_000L) {
+      rig.runTo((int) (rig.nowUs / 1_000) + 10);
+      rig.sockets.stream()
+          .filter(socket -> socket.open)
+          .toList()
+          .forEach(socket -> socket.say(new Goodbye(Reason.BAD_TICKET, 60_000, "opens at noon")));
+    }
+  }
+
+  @Test
+  void aRefusalOfTheOldTicketDoesNotCountAgainstTheNew() {
+    PlayerRig rig = PlayerRig.playing(1, new Neighbor("down", 9));
+    rig.last().say(REVOKED);
+    rig.runTo(5_950);
+    rig.player.replaceTicket("good", rig.nowUs);
+    rig.runTo(6_100);
+
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.last().open).isTrue();
+  }
+
+  @Test
   void sitesThatWelcomeAndThenRefuseAreNotVisitedForEver() {
     PlayerRig rig = PlayerRig.playing(1, new Neighbor("near", 9), new Neighbor("down", 9));
     for (int ms = 3_010; ms <= 6_100; ms += 10) {
