@@ -101,7 +101,7 @@ final class ExperienceReporter {
   private void send(SiteConnection to, int moves, boolean leaving, long nowUs) {
     int number = sent == null ? 1 : sent.number() + 1;
     int ageMs = ms(nowUs - openedAtUs);
-    sent = new Report(viewing, number, ageMs, leaving, clock.ended(), total(moves), confirmed);
+    sent = new Report(viewing, number, ageMs, leaving, clock.finished(), total(moves), confirmed);
     to.socket.send(sent);
     sentAtUs = nowUs;
     toldStalling = clock.stalling();
@@ -124,7 +124,7 @@ final class ExperienceReporter {
       return nowUs - Math.max(sentAtUs, openedAtUs) >= SPARING_US;
     }
     boolean news =
-        (sent != null && (!sentHere || clock.ended() != sent.atEnd()))
+        (sent != null && (!sentHere || clock.finished() != sent.atEnd()))
             || startupMs != told.startupMs()
             || clock.stalls() != told.stalls()
             || clock.stalling() != toldStalling;

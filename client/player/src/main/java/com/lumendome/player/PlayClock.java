@@ -30,6 +30,9 @@ final class PlayClock {
   /** Whether a site has yet to say when the showing starts, and so whether a wait is a stall. */
   private boolean startUntold;
 
+  /** Whether its showing has yet to have a chance to place the playhead. */
+  private boolean unsteered;
+
   private boolean siteIsShortOfCpu;
   private long playedUs;
   private long stalledUs;
@@ -84,6 +87,11 @@ final class PlayClock {
   /** No stall is told of until {@link #hasBeenDueFor}, or until the playhead moves. */
   void expectShowing() {
     startUntold = true;
+    unsteered = true;
+  }
+
+  void steered() {
+    unsteered = false;
   }
 
   /** The first picture was due so long ago at most, so any earlier wait was no stall. */
@@ -201,7 +209,7 @@ final class PlayClock {
   }
 
   PlaybackState state(long nowUs) {
-    if (ended()) {
+    if (finished()) {
       return PlaybackState.ENDED;
     } else if (paused) {
       return PlaybackState.PAUSED;
@@ -226,6 +234,11 @@ final class PlayClock {
 
   boolean ended() {
     return segment() >= buffer.segments();
+  }
+
+  /** At the end, and not merely at a kept place from which a showing may yet take it. */
+  boolean finished() {
+    return ended() && !unsteered;
   }
 
   long playedUs() {

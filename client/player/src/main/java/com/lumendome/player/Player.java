@@ -109,8 +109,8 @@ public final class Player {
   }
 
   /**
-   * Says, before the first tick, that the ticket is for a showing. No stall is then told of until a
-   * site has said when that starts.
+   * Says, before the first tick, that the ticket is for a showing. No stall and no end is then told
+   * of until a site has said when that starts.
    */
   public void expectShowing() {
     clock.expectShowing();
@@ -234,7 +234,7 @@ public final class Player {
   }
 
   public boolean ended() {
-    return clock.ended();
+    return clock.finished();
   }
 
   /**

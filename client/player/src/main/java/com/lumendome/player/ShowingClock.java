@@ -102,6 +102,9 @@ final class ShowingClock {
 
   /** Call it after the playhead has advanced. Returns where it must go, if anywhere. */
   @Nullable Jump steer(long nowUs) {
+    if (lead.isKnown() && buffer.knowsShow()) {
+      clock.steered();
+    }
     boolean waits = clock.waitUs(nowUs) > 0;
     if (!leads(nowUs)) {
       if (placed && waits && clock.isAtShown()) {

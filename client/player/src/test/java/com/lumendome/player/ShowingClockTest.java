@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ShowingClockTest {
@@ -164,6 +165,25 @@ class ShowingClockTest {
 
     assertThat(rig.nowUs + rig.player.untilStartUs(rig.nowUs))
         .isCloseTo(60_000_000, within(1_000L));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, WAITING", "-20, WAITING", "-90000, ENDED"})
+  void aKeptPlaceAtTheEndIsTheEndOnlyIfTheShowingIsOver(int startS, PlaybackState state) {
+    PlayerRig back = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
+    back.player.expectShowing();
+    back.player.seek(PlayerRig.SHOW.catalog.manifest().segments() * 1_000_000L, 0, 0);
+    PlayerRig.Socket home = back.last().welcome();
+    assertThat(back.player.ended()).as("at the welcome").isFalse();
+    assertThat(back.player.state(0)).isEqualTo(PlaybackState.WAITING);
+
+    home.say(new ShowingStart(startS * 1_000_000L));
+    home.say(new Beat(0, 0, 0, Standing.SEATED, false));
+    assertThat(back.player.ended()).as("until the next tick").isFalse();
+
+    back.runTo(100);
+    assertThat(back.player.state(back.nowUs)).isEqualTo(state);
+    assertThat(back.player.ended()).isEqualTo(state == PlaybackState.ENDED);
   }
 
   @Test
