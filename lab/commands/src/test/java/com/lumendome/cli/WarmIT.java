@@ -338,6 +338,41 @@ class WarmIT {
     await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
   }
 
+  /** At this rate the first version never arrives, so the command never gets to the second. */
+  @Test
+  void aCommandThatWaitsHasOrderedEveryVersionAndACancelEndsThemAll() throws Exception {
+    start(100, "");
+    String earlier = publish("encore", 10, 1);
+    lumen(0, "ticket", "encore", "ann");
+    String newest = publish("encore", 10, 2);
+    CompletableFuture<String> warm =
+        CompletableFuture.supplyAsync(
+            () -> lumen(3, "warm", "encore", "--mbps=0.001"), Thread::startVirtualThread);
+    await()
+        .atMost(WAIT.multipliedBy(2))
+        .until(() -> segments(newest) == 1 && segments(earlier) == 1);
+
+    lumen(0, "warm", "encore", "--cancel");
+
+    assertThat(warm.get(WAIT.toSeconds(), TimeUnit.SECONDS)).contains("cancelled");
+    await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
+  }
+
+  /** Past the first segment of each, they are 29 Mbit together. */
+  @Test
+  void theVersionsOfATitleShareItsRate() throws IOException {
+    start(100, "");
+    String earlier = publish("encore", 10, 1);
+    lumen(0, "ticket", "encore", "ann");
+    String newest = publish("encore", 10, 2);
+    long beganNs = System.nanoTime();
+
+    lumen(0, "warm", "encore", "--no-wait", "--mbps=3");
+
+    await().atMost(WAIT.multipliedBy(2)).until(() -> segments(earlier) + segments(newest) == 20);
+    assertThat(Duration.ofNanos(System.nanoTime() - beganNs)).isGreaterThan(Duration.ofSeconds(9));
+  }
+
   @Test
   void aRestartDoesNotRepeatAnOlderReplace() throws Exception {
     start(3, "");

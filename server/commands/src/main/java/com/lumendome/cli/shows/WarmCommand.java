@@ -34,7 +34,6 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -51,6 +50,15 @@ public final class WarmCommand implements Callable<Integer> {
   private static final String PATH = "/v1/warm";
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
   private static final Duration STALL = Duration.ofSeconds(30);
+
+  /** Sites leave each further id to a command that waits for this much longer. */
+  private static final Duration TURN = Duration.ofSeconds(10);
+
+  private record Given(WarmOrder order, CompletableFuture<Outcome> kept, RoomForecast room) {
+    boolean isCommitted() {
+      return kept.join() instanceof Outcome.Committed;
+    }
+  }
 
   /** A site's answer, in segments. */
   record Warming(int done, int total) {}
@@ -142,7 +150,6 @@ public final class WarmCommand implements Callable<Integer> {
         return list(client, sites);
       }
       try (ControlClient log = new ControlClient(cluster)) {
-        int status = ExitStatus.OK;
         List<String> timed =
             OrderLabels.withTimes(
                 only.isEmpty() ? List.of() : OrderLabels.ofEdges(specs), cluster.sites(), at, by);
@@ -155,16 +162,11 @@ public final class WarmCommand implements Callable<Integer> {
         List<String> newestFirst = cancel ? targets.toCancel(show) : targets.toWarm(show);
         List<String> labels =
             replace ? OrderLabels.withShows(timed, cluster.sites(), newestFirst) : timed;
-        // If not all fit, the one on sale must be the one that stays.
-        for (String id : replace ? newestFirst.reversed() : newestFirst) {
-          status =
-              Math.max(
-                  status,
-                  cancel
-                      ? cancel(log, client, sites, id)
-                      : give(log, client, sites, () -> order(id, labels), newestFirst));
+        if (cancel) {
+          newestFirst.forEach(id -> cancel(log, client, sites, id));
+          return ExitStatus.OK;
         }
-        return status;
+        return give(log, client, sites, newestFirst, labels);
       }
     }
   }
@@ -185,64 +187,86 @@ public final class WarmCommand implements Callable<Integer> {
     }
   }
 
-  private WarmOrder order(String id, List<String> labels) {
+  /** The order for the id whose {@code turn} it is, among so many that share the rate. */
+  private WarmOrder order(String id, List<String> labels, int turn, int ids) {
     long nowMs = System.currentTimeMillis();
     long fromMs =
         at != null
             ? at.toInstant().toEpochMilli()
-            : noWait ? 0 : nowMs + WarmOrder.HEAD_START.toMillis();
+            : noWait ? 0 : nowMs + WarmOrder.HEAD_START.plus(TURN.multipliedBy(turn)).toMillis();
     return new WarmOrder(
         id,
         labels,
         nowMs,
         fromMs,
         by == null ? Math.max(nowMs, fromMs) : by.toInstant().toEpochMilli(),
-        mbps == null ? 0 : mbps,
+        mbps == null ? 0 : mbps / ids,
         replace);
   }
 
-  /** Sites that are asked directly need no log, so the command warms them without one too. */
+  /** Every order is given before any is waited for, so that all outlast the command. */
   private int give(
       ControlClient log,
       OperatorClient client,
       List<Member> sites,
-      Supplier<WarmOrder> newOrder,
-      List<String> wanted) {
-    RoomForecast room = RoomForecast.ask(client, sites, path(newOrder.get(), "/room"));
-    if (room.fitsNowhere()) {
+      List<String> newestFirst,
+      List<String> labels) {
+    // If not all fit, the one on sale must be the one that stays.
+    List<String> ids = replace ? newestFirst.reversed() : newestFirst;
+    List<Given> awaited = new ArrayList<>();
+    boolean met = true;
+    for (int turn = 0; turn < ids.size(); turn++) {
+      WarmOrder draft = order(ids.get(turn), labels, turn, ids.size());
+      RoomForecast room = RoomForecast.ask(client, sites, path(draft, "/room"));
+      if (!room.fitsNowhere()) {
+        // Made anew, since the wait must not use up its head start.
+        WarmOrder order = order(draft.show(), labels, turn, ids.size());
+        CompletableFuture<Outcome> kept = PlacementState.order(log, order);
+        if (!noWait && at == null) {
+          awaited.add(new Given(order, kept, room));
+          continue;
+        }
+        kept.join().orThrow();
+        spec.commandLine().getOut().println("The sites will warm show " + order.show() + ".");
+      }
       complain(room.shortages());
-      return ExitStatus.FAILED;
+      met &= room.shortages().isEmpty();
     }
-    // Made anew, since the wait must not use up its head start.
-    WarmOrder order = newOrder.get();
-    CompletableFuture<Outcome> kept = PlacementState.order(log, order);
-    if (noWait || at != null) {
-      kept.join().orThrow();
-      spec.commandLine().getOut().println("The sites will warm show " + order.show() + ".");
-      complain(room.shortages());
-      return room.shortages().isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
-    }
-    int status = warmAll(client, sites, order, wanted);
-    if (status == ExitStatus.OK) {
-      complain(room.shortages());
-    }
-    if (!(kept.join() instanceof Outcome.Committed)) {
-      spec.commandLine()
-          .getErr()
-          .println(
-              "lumen: the control log has not confirmed the order, so a site that starts later may not follow it");
-    }
-    return status;
+    return await(client, sites, awaited, newestFirst) && met ? ExitStatus.OK : ExitStatus.FAILED;
   }
 
-  private int cancel(ControlClient log, OperatorClient client, List<Member> sites, String id) {
+  /** Sites that are asked directly need no log, so the command warms them without one too. */
+  private boolean await(
+      OperatorClient client, List<Member> sites, List<Given> orders, List<String> wanted) {
+    boolean met = true;
+    for (Given given : orders) {
+      // The failure may have been a cancel, and asking would start this order anew.
+      if (!met && given.isCommitted()) {
+        complain(List.of("show " + given.order.show() + " was ordered too, and is not waited for"));
+        continue;
+      }
+      if (warmAll(client, sites, given.order, wanted) == ExitStatus.OK) {
+        complain(given.room.shortages());
+      } else {
+        met = false;
+      }
+      if (!given.isCommitted()) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "lumen: the control log has not confirmed the order, so a site that starts later may not follow it");
+      }
+    }
+    return met;
+  }
+
+  private void cancel(ControlClient log, OperatorClient client, List<Member> sites, String id) {
     CompletableFuture<Outcome> ended = PlacementState.cancel(log, id);
     // A site that this misses learns it from the log.
     NodePoll.ask(
         sites, site -> client.post(site, PATH + "/" + id + "/cancel", Map.of(), Boolean.class));
     ended.join().orThrow();
     spec.commandLine().getOut().println("The warming of show " + id + " is cancelled.");
-    return ExitStatus.OK;
   }
 
   private int list(OperatorClient client, List<Member> sites) {
@@ -358,7 +382,7 @@ public final class WarmCommand implements Callable<Integer> {
     // At a low rate, one segment takes long.
     Duration stall =
         STALL.plusMillis(
-            mbps == null ? 0 : (long) (Bitrates.FULL_SIZE.segmentBytes() * 8 / 1e3 / mbps));
+            mbps == null ? 0 : (long) (Bitrates.FULL_SIZE.segmentBytes() * 8 / 1e3 / order.mbps()));
     int done = -1;
     boolean hasCatalog = false;
     long movedNs = System.nanoTime();

@@ -1,0 +1,15 @@
+# `warm TITLE` ordered its versions one at a time
+
+**Found by** independent model testers of the clients and of the operator's tools.
+
+**How it showed.** A title stood for two ids, and the command was ended while it waited for the first. The second was never ordered, and with `--replace` that was the one on sale. The other way round, a `--cancel` during the first was followed by a new order for the second. And without a wait, each id was fetched at the whole `--mbps`: 6 Mbps for three ids at 2.
+
+**Cause.** `WarmCommand` gave one id's order and waited for it before it looked at the next.
+
+**Fix.** It gives all orders first, each with an equal part of the rate. The sites begin each further id 10 s later by themselves, so that the command can usually still take them in turn and say which version lost its room. After a failure it does not ask for an order that the log holds, since the failure may have been a cancel.
+
+**Rejected.** To tell a cancel by the site's words: it has no status of its own, and sites of 0.6.0 would not send one.
+
+**Cost.** When one id is done, its part of the rate goes unused. With one site down, the command exits with 3 after the first id, and the list shows the rest.
+
+**Test.** `WarmIT#aCommandThatWaitsHasOrderedEveryVersionAndACancelEndsThemAll` and `#theVersionsOfATitleShareItsRate`.
