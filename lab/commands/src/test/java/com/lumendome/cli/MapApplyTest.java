@@ -9,13 +9,16 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.KeptMap;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
+import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.tickets.SiteDisks;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -38,6 +41,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -116,6 +120,42 @@ class MapApplyTest {
 
     assertThat(InProcess.lumen(operators, 0, "map pull")).contains("s2: removed");
     apply(0, LONE.replace("8000", "7000"));
+  }
+
+  /** The restored log has yet to reach the lost map's index, or has its own map there. */
+  @ParameterizedTest
+  @CsvSource({"traces1, 1000, 3", "traces1, 0, 1", "s1, 1000, 3", "s1, 0, 1"})
+  void aNodeGivesUpAMapThatARestoreHasLost(String id, int indexesAhead, int version)
+      throws IOException {
+    runOn(LONE);
+    Node registrar = nodes.get("registrar1");
+    soon(() -> assertThat(registrar.lastMapHeard().version()).isEqualTo(1));
+    MapEdition logs = registrar.lastMapHeard();
+    MapText.setSites(operators, layout, LONE.replace("8000", "5000"));
+    String lost = MapEdition.pack(new MapInFile(operators).asWritten());
+    KeptMap kept = KeptMap.of(layout, id);
+    kept.write(new MapEdition(logs.cluster(), logs.index() + indexesAhead, version, lost));
+
+    start(machines, id);
+    if (layout.member(id).role() == Role.TRACES) {
+      MapFeed.followOthers(nodes.get(id));
+    }
+
+    soon(() -> assertThat(statusOf(id).map().digest()).isEqualTo(statusOf("registrar1").map().digest()));
+    soon(() -> assertThat(kept.read()).isEqualTo(logs));
+    apply(0, LONE.replace("8000", "7000"));
+    assertThat(statusOf(id).map().version()).isEqualTo(2);
+  }
+
+  @Test
+  void aVersionThatTheLogHasNotReachedIsNoLaterMap() throws IOException {
+    runOn(LONE);
+    Path ahead = Files.copy(operators, folder.resolve("ahead.yaml"));
+    new MapInFile(ahead).setVersion(new MapEdition("", 0, 9, ""));
+    start(ahead, "traces1");
+
+    assertThat(apply(3, LONE.replace("8000", "7000")))
+        .contains("these nodes run on another map: traces1");
   }
 
   @ParameterizedTest

@@ -52,6 +52,13 @@ final class MapInForce {
     }
   }
 
+  /** Like {@link #hear}, but it goes back too, unless it has heard another map meanwhile. */
+  synchronized void giveUp(MapEdition lost, MapEdition edition) {
+    if (heard.equals(lost)) {
+      heard = edition;
+    }
+  }
+
   MapEdition heard() {
     return heard;
   }

@@ -208,6 +208,11 @@ public final class Node implements AutoCloseable {
     config.maps().hear(edition);
   }
 
+  /** Takes up the log's map in place of one that a restore has lost. It does not block. */
+  public void giveUpMap(MapEdition lost, MapEdition edition) {
+    config.maps().giveUp(lost, edition);
+  }
+
   public MapEdition lastMapHeard() {
     return config.maps().heard();
   }

@@ -114,7 +114,7 @@ public final class MapCommand {
   /**
    * Every answer is committed, so the latest is right. The log refuses what rests on an old one.
    */
-  private static MapState.Editions committed(ClusterFile cluster) throws IOException {
+  static MapState.Editions committed(ClusterFile cluster) throws IOException {
     try (OperatorClient client =
         new OperatorClient(cluster, Privilege.METRICS, MapRollOut.SILENCE)) {
       List<NodePoll.Answer<MapState.Editions>> answers =

@@ -51,6 +51,9 @@ final class MapRollOut implements AutoCloseable {
   private int version;
   private String packed;
 
+  /** The highest version that the log has told of, once a node has named one above ours. */
+  private int laterVersion;
+
   MapRollOut(
       Path file,
       ClusterFile next,
@@ -228,8 +231,18 @@ final class MapRollOut implements AutoCloseable {
     }
   }
 
+  /** A version that the log has not reached is from a file, or from before a restore. */
   private boolean isNext(NodeStatus.MapUsed map) {
-    return map.version() > version || (map.version() == version && map.digest().equals(digest));
+    return (map.version() >= version && map.digest().equals(digest))
+        || (map.version() > version && map.version() <= laterVersion);
+  }
+
+  private int committedVersion() {
+    try {
+      return MapCommand.committed(next).latest().version();
+    } catch (IOException askedAgainSoon) {
+      return 0;
+    }
   }
 
   private MapSurvey await(ClusterFile cluster, Predicate<String> asked)
@@ -238,6 +251,9 @@ final class MapRollOut implements AutoCloseable {
     while (true) {
       Thread.sleep(Node.REFRESH_PERIOD.dividedBy(2));
       MapSurvey survey = MapSurvey.of(cluster, asked);
+      if (!survey.idsWhere(map -> map.version() > version && !isNext(map)).isEmpty()) {
+        laterVersion = Math.max(laterVersion, committedVersion());
+      }
       if (survey.idsWhere(map -> !isNext(map)).isEmpty()
           || System.nanoTime() - startNs > PATIENCE.toNanos()) {
         return survey;

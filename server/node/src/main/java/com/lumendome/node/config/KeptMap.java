@@ -22,7 +22,7 @@ public record KeptMap(Path file) {
   public MapEdition read() {
     try {
       MapEdition edition = Json.read(Files.readAllBytes(file), MapEdition.class);
-      return edition.yaml().isEmpty() ? MapEdition.NONE : edition;
+      return edition.version() > 0 && edition.yaml().isEmpty() ? MapEdition.NONE : edition;
     } catch (IOException | BadInputException e) {
       LOG.debug("{} holds no map", file, e);
       return MapEdition.NONE;

@@ -15,7 +15,7 @@ import java.util.zip.GZIPInputStream;
  * One committed version of the cluster's map.
  *
  * @param cluster the id of the log that committed it
- * @param index where that log has it. Unlike a version, a rebuilt log never uses it again
+ * @param index where that log has it. A rebuilt log never uses it again, but one on restored disk images does
  * @param packed the origins and sites as YAML, in gzip and Base64. Every node is sent it at once
  */
 public record MapEdition(String cluster, long index, int version, String packed) {
@@ -37,6 +37,13 @@ public record MapEdition(String cluster, long index, int version, String packed)
   /** Whether a node that has {@code held} must take this, which its cluster has told it of. */
   public boolean replaces(MapEdition held) {
     return index > held.index || (held.index > 0 && !cluster.equals(held.cluster));
+  }
+
+  /** Whether no one log can have had both, since a log's versions rise with its indexes. */
+  public boolean contradicts(MapEdition other) {
+    return index == other.index
+        ? !equals(other)
+        : Long.signum(index - other.index) != Integer.signum(version - other.version);
   }
 
   String yaml() {

@@ -37,9 +37,17 @@ public final class MapClient {
   /** The map that is to replace {@code held}, or else that. Each turn asks another node. */
   public static MapEdition latest(
       OperatorClient client, ClusterFile cluster, int turn, MapEdition held) throws IOException {
-    return MapFeed.read(
-        client.call(MapFeed.sourceAt(turn, cluster), "GET", MapFeed.unless(held), new byte[0]),
-        held);
+    String source = MapFeed.sourceAt(turn, cluster);
+    Optional<MapState.Editions> told =
+        MapFeed.read(client.call(source, "GET", MapFeed.unless(held), new byte[0]));
+    if (told.isPresent() && told.get().general().replaces(held)) {
+      return told.get().general();
+    }
+    if (told.isPresent() && told.get().lack(held)) {
+      MapState.Editions now = client.get(source, MapFeed.CURRENT, MapState.Editions.class);
+      return now.lack(held) ? now.general() : held;
+    }
+    return held;
   }
 
   /** What a node runs on, whether that is from the log or from its file. */

@@ -41,6 +41,15 @@ public final class MapState implements ControlPart {
     public MapEdition forNode(String id) {
       return firstFor.contains(id) ? latest : general;
     }
+
+    /**
+     * Whether the log had not had that map when it came to these. If they were read after the map
+     * was heard, a restore has lost it. Otherwise they may only be older.
+     */
+    public boolean lack(MapEdition held) {
+      return held.index() > 0
+          && (held.index() > latest.index() || held.contradicts(latest) || held.contradicts(general));
+    }
   }
 
   private volatile Editions editions = new Editions(MapEdition.NONE, MapEdition.NONE, List.of());

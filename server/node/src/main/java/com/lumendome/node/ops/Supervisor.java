@@ -13,7 +13,6 @@ import com.lumendome.node.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Keeps nodes running on this machine, each in its own process. It restarts those that end, starts
@@ -70,7 +68,7 @@ public final class Supervisor implements AutoCloseable {
   private final Consumer<String> log;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Set<String> unlaunched = new HashSet<>();
-  private MapEdition edition;
+  private final NewestKeptMap newest;
   private ClusterFile cluster;
   private String complaint = "";
   private boolean closed;
@@ -81,10 +79,11 @@ public final class Supervisor implements AutoCloseable {
     this.only = only;
     this.log = log;
     ClusterFile own = ClusterFile.read(file);
-    edition =
+    MapEdition edition =
         only.isEmpty()
-            ? lastKept(own, own.members().stream().map(Member::id))
-            : latest(only.stream().map(id -> MapClient.atStart(own, id, file)));
+            ? NewestKeptMap.latest(own.members().stream().map(it -> KeptMap.of(own, it.id()).read()))
+            : NewestKeptMap.latest(only.stream().map(id -> MapClient.atStart(own, id, file)));
+    newest = new NewestKeptMap(edition);
     cluster = own.under(edition, file);
     only.forEach(cluster::member);
     if (cluster.settings().tls()) {
@@ -155,8 +154,7 @@ public final class Supervisor implements AutoCloseable {
   private void followEdits() {
     try {
       ClusterFile own = ClusterFile.read(file);
-      edition = latest(Stream.of(edition, lastKept(own, slots.keySet().stream())));
-      cluster = own.under(edition, file);
+      cluster = own.under(newest.among(slots.keySet(), id -> KeptMap.of(own, id).read()), file);
       complaint = "";
     } catch (RuntimeException e) {
       // Whatever is wrong with an edit, the nodes must run on.
@@ -165,14 +163,6 @@ public final class Supervisor implements AutoCloseable {
         log.accept("ignoring an edit: " + complaint);
       }
     }
-  }
-
-  private static MapEdition lastKept(ClusterFile own, Stream<String> nodes) {
-    return latest(nodes.map(id -> KeptMap.of(own, id).read()));
-  }
-
-  private static MapEdition latest(Stream<MapEdition> editions) {
-    return editions.max(Comparator.comparingLong(MapEdition::index)).orElse(MapEdition.NONE);
   }
 
   private void restartIfDue(String id, Slot slot, long nowMs)

@@ -8,6 +8,7 @@ import com.lumendome.node.TestCluster;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.http.Access;
+import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.http.Response;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,6 +33,21 @@ class MapClientTest {
               () ->
                   assertThat(List.of(versionAtStart(cluster), versionAtStart(cluster)))
                       .containsOnly(2));
+    }
+  }
+
+  @Test
+  void aMapIsGivenUpOnlyIfAReadOfTheLogLacksIt(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = new TestCluster(folder);
+        Node lagging = new Node(cluster.path, "registrar1", Role.REGISTRAR);
+        OperatorClient client = new OperatorClient(cluster.file, Duration.ofSeconds(30))) {
+      MapEdition second = new MapEdition("c", 2, 2, "");
+      MapEdition third = new MapEdition("c", 3, 3, "");
+      lagging.routes().get(MapFeed.CURRENT, Access.NODE_OR_METRICS, _ -> Response.json(new MapState.Editions(second, second, List.of())));
+      serveMap(lagging, 1, Duration.ZERO);
+
+      assertThat(MapClient.latest(client, cluster.file, 0, second)).isEqualTo(second);
+      assertThat(MapClient.latest(client, cluster.file, 0, third)).isEqualTo(second);
     }
   }
 

@@ -3,6 +3,7 @@ package com.lumendome.node.map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.control.Outcome;
 import java.io.ByteArrayInputStream;
@@ -22,6 +23,20 @@ class MapStateTest {
     assertThatThrownBy(() -> MapState.propose(log, 1, "bo's", List.of()).join().orThrow())
         .hasMessageContaining("an edit of map 0, but the cluster has map 1");
     assertThat(MapState.in(log).general().packed()).isEqualTo("ann's");
+  }
+
+  @Test
+  void theLogLacksOnlyMapsThatItCannotHaveHad() {
+    MapState.Editions editions = new MapState.Editions(map(10, 2), map(20, 5), List.of("a"));
+
+    assertThat(List.of(MapEdition.NONE, map(9, 1), map(10, 2), map(11, 3), map(19, 4), map(20, 5)))
+        .noneMatch(editions::lack);
+    assertThat(List.of(map(21, 6), map(21, 1), map(19, 5), map(9, 2), map(11, 2), new MapEdition("club", 20, 5, "other")))
+        .allMatch(editions::lack);
+  }
+
+  private static MapEdition map(long index, int version) {
+    return new MapEdition("club", index, version, "");
   }
 
   @Test
