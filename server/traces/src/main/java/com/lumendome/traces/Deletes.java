@@ -142,6 +142,16 @@ public final class Deletes {
     return eraserOf(show, viewer, generation(show)) != null;
   }
 
+  /** Like {@link #bans}, but a {@link NamelessBan} counts too. */
+  public boolean shutsOut(Digest show, String viewer) {
+    return bans(show, viewer) || NamelessBan.named(new Tombstone(show, viewer), namelessBans).isPresent();
+  }
+
+  /** Whether the entry is a deleted chunk, even if the store is still searching for its viewer. */
+  public boolean hides(Entry entry) {
+    return eraserOf(entry) != null || namelessBanOf(entry).isPresent();
+  }
+
   /** How many there are. */
   public int namelessBans() {
     return namelessBans.size();
@@ -154,8 +164,7 @@ public final class Deletes {
 
   /** Whether the entry is a chunk of a banned viewer, known by name or not. */
   public boolean refuses(Entry entry) {
-    return entry instanceof Chunk
-        && (bans(entry.show(), entry.viewer()) || namelessBanOf(entry).isPresent());
+    return entry instanceof Chunk && shutsOut(entry.show(), entry.viewer());
   }
 
   /** The tombstone that deletes the entry, if it is a chunk and one does. */

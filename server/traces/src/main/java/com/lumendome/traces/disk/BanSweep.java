@@ -52,6 +52,11 @@ public final class BanSweep {
     }
   }
 
+  /** Until then, the disk may hold chunks of a viewer whose ban has no name. */
+  public boolean isDone() {
+    return bans == ledger.deletes().namelessBans() && afterKey == null;
+  }
+
   /** What was deleted may have come back with a failed write. */
   public void startOver() {
     bans = 0;

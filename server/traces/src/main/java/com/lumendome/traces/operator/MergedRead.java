@@ -3,6 +3,7 @@ package com.lumendome.traces.operator;
 import com.lumendome.traces.DeleteHistory;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +85,18 @@ public final class MergedRead {
 
   /** Null at the end. */
   public @Nullable Chunk next() {
+    return nextUnless(deletes::hides);
+  }
+
+  /** Like {@link #next}, but with the chunks of viewers whose bans have no name yet. */
+  @Nullable Chunk nextHeld() {
+    return nextUnless(entry -> deletes.eraserOf(entry) != null);
+  }
+
+  private @Nullable Chunk nextUnless(Predicate<Entry> isHidden) {
     deletes();
     for (StoreCursor.Row row; (row = least()) != null; ) {
-      boolean hidden = deletes.eraserOf(row.entry()) != null;
+      boolean hidden = isHidden.test(row.entry());
       if (hidden || deletes.generation(row.entry().show()) > 0) {
         noteClashes(row);
       }

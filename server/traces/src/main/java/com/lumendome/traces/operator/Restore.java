@@ -365,7 +365,7 @@ public final class Restore {
 
   private long repeatDeletesOfHeldViewers() throws IOException {
     MergedRead read = client.readAll();
-    long erased = repeatDeletes(Stream.generate(read::next).takeWhile(Objects::nonNull));
+    long erased = repeatDeletes(Stream.generate(read::nextHeld).takeWhile(Objects::nonNull));
     TraceClient.checkAnswered(read.gaps());
     return erased;
   }

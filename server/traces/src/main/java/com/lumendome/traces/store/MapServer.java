@@ -140,7 +140,7 @@ final class MapServer {
     for (MapWindow window : List.copyOf(running)) {
       Job job = Objects.requireNonNull(jobs.get(window));
       if (job.build == null && gathered(window, job, nowUs)) {
-        job.sample.removeIf(chunk -> ledger.deletes().eraserOf(chunk) != null);
+        job.sample.removeIf(ledger.deletes()::hides);
         job.generation = generation(window);
         job.build = CompletableFuture.supplyAsync(() -> build(window, job.sample), builder);
       }
@@ -222,7 +222,7 @@ final class MapServer {
   private boolean noneDeleted(MapWindow window, MapBuild build, int generation) {
     return generation == generation(window)
         && build.viewers().stream()
-            .noneMatch(viewer -> ledger.deletes().bans(window.show(), viewer));
+            .noneMatch(viewer -> ledger.deletes().shutsOut(window.show(), viewer));
   }
 
   private void answer(String site, MapQuery query, MapBuild build) {

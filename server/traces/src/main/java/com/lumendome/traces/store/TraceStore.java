@@ -379,7 +379,7 @@ public final class TraceStore implements PeerMachine {
         hasRoom,
         enrolment.stands(),
         readiness.obstacle(hasRoom, nowUs),
-        ledger.unpurgedDeletes() + exchange.unwrittenDeletes(),
+        ledger.unpurgedDeletes() + exchange.unwrittenDeletes() + (banSweep.isDone() ? 0 : 1),
         2 - silent.size(),
         ledger.entries(),
         Math.max(left.behind(), right.behind()),

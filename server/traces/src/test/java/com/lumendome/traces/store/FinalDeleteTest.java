@@ -1,5 +1,9 @@
 package com.lumendome.traces.store;
 
+import java.util.Set;
+import java.util.HashSet;
+import com.lumendome.media.Digest;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
@@ -78,6 +82,34 @@ class FinalDeleteTest {
     for (String store : Group.ONE.getFirst()) {
       assertThat(group.held(store)).hasSize(999).doesNotContain(Chunks.id(Chunks.of("v1997", 0)));
     }
+  }
+
+  @Test
+  void aBanWithoutANameHidesItsViewerAndCountsAsUnpurgedDuringTheSearch() {
+    for (int i = 10_000; i < 16_000; i++) {
+      group.saveAt("a", Chunks.of("v" + i, 0));
+      if (i % 1_000 == 999) {
+        group.run(2);
+      }
+    }
+    Digest last = Chunks.id(Chunks.of("v15999", 0));
+    Tombstone ban = NamelessBan.of(new Tombstone(Tombstone.EVERY_SHOW, "v15999")).note();
+    assertThat(group.await(group.saveAt("a", ban))).isEqualTo(SAVED);
+    group.run(3);
+    assertThat(group.held("a")).contains(last);
+
+    Set<Digest> exported = new HashSet<>();
+    assertThat(group.export(Group.ONE, exported)).isEmpty();
+    assertSoftly(
+        softly -> {
+          softly.assertThat(exported.size()).as("exported").isEqualTo(5_999);
+          softly.assertThat(exported.contains(last)).as("the banned chunk is exported").isFalse();
+          softly.assertThat(group.health("a").unpurgedDeletes()).as("unpurged").isPositive();
+        });
+
+    group.run(130);
+    assertThat(group.held("a")).hasSize(5_999).doesNotContain(last);
+    assertThat(group.health("a").unpurgedDeletes()).isZero();
   }
 
   @Test
