@@ -10,6 +10,10 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
+import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,11 +84,7 @@ class RestoredFoldersTest {
     club.start("s1");
     soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
     club.stop("s1");
-    club.stop(STORES);
-    for (String store : STORES) {
-      PathUtils.deleteDirectory(club.cluster().dataFolder(store));
-    }
-    startStores();
+    restartStoresEmpty();
     save(club, SHOW, "ann", 0);
 
     club.start("s1");
@@ -132,6 +132,34 @@ class RestoredFoldersTest {
 
     assertThat(club.lumen(3, "traces restore", backup, "--despite-silent-sites"))
         .contains("with --show " + SHOW);
+  }
+
+  @Test
+  void aRepeatedRestoreDoesNotDoubtItsOwnChunks() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    Digest later = Digest.of(new byte[] {3});
+    save(club, later, "rehearsal", 0);
+    soon(() -> client.deleteShow(later.toString(), Instant.now()));
+    Entry chunk = new Entry.Chunk(later, "dan", new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, new Pose(0, 0)))).encode())
+            .inGeneration(client.readAll().deletes().generation(later));
+    try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
+      soon(() -> operator.call("traces1", "POST", TraceServer.RESTORE_PATH, chunk.encode()));
+    }
+    club.lumen(0, "traces backup", "--out", backup);
+    restartStoresOnCopies();
+
+    club.lumen(0, "traces restore", backup, "--despite-silent-sites");
+    assertThat(client.count(new DeleteRequest("dan", null))).isOne();
+
+    club.lumen(0, "traces restore", backup, "--despite-silent-sites");
+  }
+
+  private void restartStoresEmpty() throws IOException {
+    club.stop(STORES);
+    for (String store : STORES) {
+      PathUtils.deleteDirectory(club.cluster().dataFolder(store));
+    }
+    startStores();
   }
 
   /** A site asks the stores for their deletes before it answers a query. */

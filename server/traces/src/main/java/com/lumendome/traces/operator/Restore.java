@@ -314,15 +314,20 @@ public final class Restore {
       Digest show = delete.show();
       // What only the sites know, an earlier restore may have missed.
       boolean news = !knownHere.contains(delete.record());
-      boolean open =
+      boolean unsettled =
           stores.generation(show) < delete.generation()
-              && !stores.has(RestoreNote.DISMISSED.on(delete))
+              && !stores.has(RestoreNote.DISMISSED.on(delete));
+      boolean open =
+          unsettled
               && (stores.has(RestoreNote.DOUBTED.on(delete))
                   || (rolledBack && client.countShow(show) > 0));
       if (news && !deletedShows.remembered().contains(delete.record())) {
         history.add(RestoreNote.IMPORTED.on(delete));
       }
-      if (despiteDelete.contains(show)) {
+      if (unsettled && rolledBack && !open) {
+        // The copies hold nothing of the show, so whatever a repeat finds has come since.
+        notes.add(RestoreNote.DISMISSED.on(delete));
+      } else if (despiteDelete.contains(show)) {
         if (open) {
           notes.add(RestoreNote.DISMISSED.on(delete));
         }

@@ -10,7 +10,7 @@ public enum RestoreNote {
   IMPORTED,
   /** The stores held chunks of the show, which may be from before the delete. */
   DOUBTED,
-  /** The operator has said that those may stay. */
+  /** The operator has said that those may stay, or older copies of the disks held none. */
   DISMISSED;
 
   public Entry.Tombstone on(ShowDelete delete) {
