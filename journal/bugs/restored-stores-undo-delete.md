@@ -12,7 +12,7 @@
 
 **Rejected.** Stores could ask the sites at each start and wait for the answers, but one dead site would then stop all saving.
 
-**Limits.** The chunks are back until a site has spoken, and on the disks until the walk has reached them. Stores that began empty have a new lineage, and leave all this to `traces restore`. A cluster that was cloned from the stores' folders has the same lineage, so sites' folders must not move between the two. [A show's delete](restored-stores-undo-show-delete.md) is not repeated.
+**Limits.** The chunks are back until a site has spoken, and on the disks until the walk has reached them. Stores that began empty have a new lineage, and leave all this to `traces restore`. A cluster that was cloned from the stores' folders has the same lineage, so sites' folders must not move between the two: in a trial, a clone's site erased a viewer in the original. [A show's delete](restored-stores-undo-show-delete.md) is not repeated.
 
 **Cost.** A site fetches the list from each group, where one fetch served for all, and a viewer's delete takes about 300 bytes in it instead of 130. A site keeps one receipt for each delete and group. A store that has a ban by digest reads one chunk for each viewer and show after each start, 32 a tick. A restore that brings such bans reads the stores twice.
 

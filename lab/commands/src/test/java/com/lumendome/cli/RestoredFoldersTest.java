@@ -14,6 +14,8 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
+import java.util.Objects;
+import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -152,6 +154,22 @@ class RestoredFoldersTest {
     assertThat(client.count(new DeleteRequest("dan", null))).isOne();
 
     club.lumen(0, "traces restore", backup, "--despite-silent-sites");
+  }
+
+  @Test
+  @KnownBug(journal = "copies-from-before-rebuild-undo-delete", failsWith = "chunks of the deleted viewer")
+  void aViewerStaysDeletedThoughTheStoresRanOnEmptyFoldersThen() throws IOException {
+    restartStoresEmpty();
+    soon(() -> client.delete(new DeleteRequest("ann", null)));
+    club.start("s1");
+    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
+
+    restartStoresOnCopies();
+    letTheSiteHearTheStores();
+
+    assertThat(Stream.generate(client.readAll()::next).takeWhile(Objects::nonNull).map(Entry::viewer))
+        .as("chunks of the deleted viewer")
+        .doesNotContain("ann");
   }
 
   private void restartStoresEmpty() throws IOException {
