@@ -2,6 +2,7 @@ package com.lumendome.origin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
@@ -9,11 +10,13 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.files.Folders;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
@@ -98,6 +101,44 @@ class HeldCopiesTest {
       Files.move(lastPack, show.resolve("1/5.pack"));
       assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
     }
+  }
+
+  @Test
+  @KnownBug(journal = "copy-in-place-sold-too-early", failsWith = "the unfinished copy")
+  void soIsOneThatOverwritesTheManifestAndKeepsItsDate() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path manifest = sellAndLoseSharpTiles(rig);
+
+      FileTime date = Files.getLastModifiedTime(manifest);
+      Files.write(manifest, Files.readAllBytes(manifest));
+      Files.setLastModifiedTime(manifest, date);
+
+      assertThat(catchThrowable(() -> rig.sell("origin1", "encore")))
+          .as("the refusal of the unfinished copy")
+          .isNotNull()
+          .hasMessageContaining("lacks");
+    }
+  }
+
+  /** It leaves the same files and attributes as the copy above. */
+  @Test
+  void aChmodThatChangesNoModeStopsNoSale() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path manifest = sellAndLoseSharpTiles(rig);
+
+      Files.setPosixFilePermissions(manifest, Files.getPosixFilePermissions(manifest));
+
+      assertThat(rig.sell("origin1", "encore").tickets()).isNotEmpty();
+    }
+  }
+
+  /** Returns the show's manifest. */
+  private static Path sellAndLoseSharpTiles(OriginRig rig) throws IOException {
+    Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
+    rig.start("origin1");
+    rig.sell("origin1", "encore");
+    Files.delete(show.resolve("1/5.pack"));
+    return show.resolve("manifest");
   }
 
   @Test
