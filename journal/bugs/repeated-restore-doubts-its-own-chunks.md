@@ -1,6 +1,6 @@
 # A repeated restore took its own chunks for those of a deleted show
 
-**Found by** an independent model tester of [an earlier fix](restore-passes-deleted-show-in-restored-stores.md).
+**Found by** an independent model tester of [an earlier fix](trace-restore-passes-deleted-show-in-restored-stores.md).
 
 **How it showed.** The stores ran on older copies that had never held a show. A backup knew a delete of it, and had later chunks. Its restore exited with 0, but the repeat exited with 3 and advised deleting the show's traces.
 

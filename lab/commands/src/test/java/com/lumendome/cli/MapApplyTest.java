@@ -141,7 +141,10 @@ class MapApplyTest {
       MapFeed.followOthers(nodes.get(id));
     }
 
-    soon(() -> assertThat(statusOf(id).map().digest()).isEqualTo(statusOf("registrar1").map().digest()));
+    soon(
+        () ->
+            assertThat(statusOf(id).map().digest())
+                .isEqualTo(statusOf("registrar1").map().digest()));
     soon(() -> assertThat(kept.read()).isEqualTo(logs));
     apply(0, LONE.replace("8000", "7000"));
     assertThat(statusOf(id).map().version()).isEqualTo(2);

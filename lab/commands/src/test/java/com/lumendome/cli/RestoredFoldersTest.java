@@ -6,16 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.media.TraceChunk;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
-import com.lumendome.media.Pose;
-import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +21,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -142,7 +142,11 @@ class RestoredFoldersTest {
     Digest later = Digest.of(new byte[] {3});
     save(club, later, "rehearsal", 0);
     soon(() -> client.deleteShow(later.toString(), Instant.now()));
-    Entry chunk = new Entry.Chunk(later, "dan", new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, new Pose(0, 0)))).encode())
+    Entry chunk =
+        new Entry.Chunk(
+                later,
+                "dan",
+                new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, new Pose(0, 0)))).encode())
             .inGeneration(client.readAll().deletes().generation(later));
     try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
       soon(() -> operator.call("traces1", "POST", TraceServer.RESTORE_PATH, chunk.encode()));
@@ -157,7 +161,9 @@ class RestoredFoldersTest {
   }
 
   @Test
-  @KnownBug(journal = "copies-from-before-rebuild-undo-delete", failsWith = "chunks of the deleted viewer")
+  @KnownBug(
+      journal = "copies-from-before-rebuild-undo-delete",
+      failsWith = "chunks of the deleted viewer")
   void aViewerStaysDeletedThoughTheStoresRanOnEmptyFoldersThen() throws IOException {
     restartStoresEmpty();
     soon(() -> client.delete(new DeleteRequest("ann", null)));
@@ -167,7 +173,8 @@ class RestoredFoldersTest {
     restartStoresOnCopies();
     letTheSiteHearTheStores();
 
-    assertThat(Stream.generate(client.readAll()::next).takeWhile(Objects::nonNull).map(Entry::viewer))
+    assertThat(
+            Stream.generate(client.readAll()::next).takeWhile(Objects::nonNull).map(Entry::viewer))
         .as("chunks of the deleted viewer")
         .doesNotContain("ann");
   }

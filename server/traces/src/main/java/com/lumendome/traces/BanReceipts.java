@@ -10,8 +10,9 @@ import java.util.Set;
 
 /**
  * Issues and checks proof that a group once held a viewer's delete. Sites keep the receipts, and
- * hand them back to stores that run on older copies of their disks. No other lineage accepts them, so
- * a site's folder erases nobody in another cluster, unless one began on copies of the other's disks.
+ * hand them back to stores that run on older copies of their disks. No other lineage accepts them,
+ * so a site's folder erases nobody in another cluster, unless one began on copies of the other's
+ * disks.
  *
  * <pre>
  * receipt ISSUER KEY SEAL     a receipt; the key is that of the {@link NamelessBan}

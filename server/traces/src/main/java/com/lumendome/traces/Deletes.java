@@ -144,7 +144,8 @@ public final class Deletes {
 
   /** Like {@link #bans}, but a {@link NamelessBan} counts too. */
   public boolean shutsOut(Digest show, String viewer) {
-    return bans(show, viewer) || NamelessBan.named(new Tombstone(show, viewer), namelessBans).isPresent();
+    return bans(show, viewer)
+        || NamelessBan.named(new Tombstone(show, viewer), namelessBans).isPresent();
   }
 
   /** Whether the entry is a deleted chunk, even if the store is still searching for its viewer. */

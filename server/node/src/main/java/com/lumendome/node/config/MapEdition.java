@@ -15,7 +15,8 @@ import java.util.zip.GZIPInputStream;
  * One committed version of the cluster's map.
  *
  * @param cluster the id of the log that committed it
- * @param index where that log has it. A rebuilt log never uses it again, but one on restored disk images does
+ * @param index where that log has it. A rebuilt log never uses it again, but one on restored disk
+ *     images does
  * @param packed the origins and sites as YAML, in gzip and Base64. Every node is sent it at once
  */
 public record MapEdition(String cluster, long index, int version, String packed) {

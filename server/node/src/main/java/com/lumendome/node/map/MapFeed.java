@@ -54,7 +54,11 @@ public final class MapFeed {
   /** For a node with a copy of the control log, which also answers those that have none. */
   public static void followLog(Node node, ControlLog log) {
     serveMapInForce(node);
-    log.onChange(() -> known(log).ifPresent(told -> follow(node, told, () -> log.read().thenApply(_ -> MapState.in(log)))));
+    log.onChange(
+        () ->
+            known(log)
+                .ifPresent(
+                    told -> follow(node, told, () -> log.read().thenApply(_ -> MapState.in(log)))));
     node.routes()
         .get(COMMITTED, Access.METRICS, _ -> Response.json(committed(node, log)))
         .get(CURRENT, Access.NODE_OR_METRICS, _ -> Response.json(MapState.in(afterRead(log))))
@@ -89,7 +93,10 @@ public final class MapFeed {
   @SuppressWarnings("FutureReturnValueIgnored") // A question that fails is followed by the next.
   private static void ask(Node node, String source) {
     Supplier<CompletableFuture<MapState.Editions>> current =
-        () -> node.client().get(source, CURRENT, ASK_MS).thenApply(json -> Json.read(json, MapState.Editions.class));
+        () ->
+            node.client()
+                .get(source, CURRENT, ASK_MS)
+                .thenApply(json -> Json.read(json, MapState.Editions.class));
     node.client()
         .get(source, unless(node.lastMapHeard()), ASK_MS)
         .thenAccept(json -> read(json).ifPresent(told -> follow(node, told, current)));
@@ -174,7 +181,9 @@ public final class MapFeed {
 
   /** Empty if the asker has the cluster's map. */
   static Optional<MapState.Editions> read(byte[] answer) {
-    return answer.length == 0 ? Optional.empty() : Optional.of(Json.read(answer, MapState.Editions.class));
+    return answer.length == 0
+        ? Optional.empty()
+        : Optional.of(Json.read(answer, MapState.Editions.class));
   }
 
   /** A restored log may have another map at the same index. Release 0.6.0 names the index alone. */

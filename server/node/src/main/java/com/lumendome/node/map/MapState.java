@@ -48,7 +48,9 @@ public final class MapState implements ControlPart {
      */
     public boolean lack(MapEdition held) {
       return held.index() > 0
-          && (held.index() > latest.index() || held.contradicts(latest) || held.contradicts(general));
+          && (held.index() > latest.index()
+              || held.contradicts(latest)
+              || held.contradicts(general));
     }
   }
 

@@ -81,7 +81,8 @@ public final class Supervisor implements AutoCloseable {
     ClusterFile own = ClusterFile.read(file);
     MapEdition edition =
         only.isEmpty()
-            ? NewestKeptMap.latest(own.members().stream().map(it -> KeptMap.of(own, it.id()).read()))
+            ? NewestKeptMap.latest(
+                own.members().stream().map(it -> KeptMap.of(own, it.id()).read()))
             : NewestKeptMap.latest(only.stream().map(id -> MapClient.atStart(own, id, file)));
     newest = new NewestKeptMap(edition);
     cluster = own.under(edition, file);

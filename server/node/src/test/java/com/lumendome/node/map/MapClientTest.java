@@ -43,7 +43,12 @@ class MapClientTest {
         OperatorClient client = new OperatorClient(cluster.file, Duration.ofSeconds(30))) {
       MapEdition second = new MapEdition("c", 2, 2, "");
       MapEdition third = new MapEdition("c", 3, 3, "");
-      lagging.routes().get(MapFeed.CURRENT, Access.NODE_OR_METRICS, _ -> Response.json(new MapState.Editions(second, second, List.of())));
+      lagging
+          .routes()
+          .get(
+              MapFeed.CURRENT,
+              Access.NODE_OR_METRICS,
+              _ -> Response.json(new MapState.Editions(second, second, List.of())));
       serveMap(lagging, 1, Duration.ZERO);
 
       assertThat(MapClient.latest(client, cluster.file, 0, second)).isEqualTo(second);

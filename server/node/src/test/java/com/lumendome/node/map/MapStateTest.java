@@ -31,7 +31,14 @@ class MapStateTest {
 
     assertThat(List.of(MapEdition.NONE, map(9, 1), map(10, 2), map(11, 3), map(19, 4), map(20, 5)))
         .noneMatch(editions::lack);
-    assertThat(List.of(map(21, 6), map(21, 1), map(19, 5), map(9, 2), map(11, 2), new MapEdition("club", 20, 5, "other")))
+    assertThat(
+            List.of(
+                map(21, 6),
+                map(21, 1),
+                map(19, 5),
+                map(9, 2),
+                map(11, 2),
+                new MapEdition("club", 20, 5, "other")))
         .allMatch(editions::lack);
   }
 

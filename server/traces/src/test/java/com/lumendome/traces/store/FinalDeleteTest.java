@@ -1,14 +1,12 @@
 package com.lumendome.traces.store;
 
-import java.util.Set;
-import java.util.HashSet;
-import com.lumendome.media.Digest;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -17,7 +15,9 @@ import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Status;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
