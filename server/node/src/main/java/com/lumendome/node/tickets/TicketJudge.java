@@ -105,13 +105,13 @@ public record TicketJudge(
    */
   public Optional<Denial> objection(Admitted admitted, boolean hasRead) {
     Ticket ticket = admitted.ticket;
-    if (!tickets.hasKey(ticket.keyId())) {
-      return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
-    }
     // Read first, since the copy may move on meanwhile.
     long heardUpTo = AccessState.serialAt(log.index());
     String cluster = log.clusterId();
     AccessState state = log.part(AccessState.KIND);
+    if (!tickets.hasKey(ticket.keyId()) || RetiredKeys.isDropped(state, ticket.keyId())) {
+      return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
+    }
     long serial = state.serialOf(ticket, cluster);
     boolean heardOfSale = hasRead || (!cluster.isEmpty() && serial <= heardUpTo);
     long revoked = state.revocationSerial(admitted.revocationKeys);

@@ -274,6 +274,39 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aSiteWithRestoredKeysGoesByWhatOthersHaveDropped() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
+    String ticket = issue("ann", Ticket.OPEN);
+    String pass = pass(ticket);
+    ticketKeys.add(Duration.ZERO);
+    shareSecrets();
+    TicketJudge restored = judge();
+
+    ticketKeys.retire(Duration.ZERO, _ -> false);
+    noteRetiredKeysOf(keys);
+    TicketJudge.Admitted watching = restored.admit(pass);
+
+    ticketKeys.dropIdle();
+    noteRetiredKeysOf(keys);
+    assertThat(restored.objection(watching).map(Denial::kind)).contains(Kind.TICKET);
+    assertThatThrownBy(() -> restored.admit(ticket)).hasMessageContaining("retired");
+    assertThatThrownBy(() -> restored.admit(pass)).hasMessageContaining("retired");
+    assertThat(restored.admit(issue("bob", Ticket.OPEN)).passed()).isFalse();
+  }
+
+  @Test
+  void aNodeThatWasGivenAnotherClustersKeysEndsNoTickets(@TempDir Path other) throws IOException {
+    Keys foreign =
+        new Keys(LocalCluster.create(other.resolve("cluster.yaml"), 1).settings().keys());
+    new TicketKeys(foreign, () -> atOrigin).add(Duration.ZERO);
+    String ticket = issue("ann", Ticket.OPEN);
+
+    noteRetiredKeysOf(foreign);
+
+    assertThat(judge().admit(ticket).passed()).isFalse();
+  }
+
+  @Test
   void aKeyWithNoDelaySignsAtAnOriginWhoseClockIsBehind() throws IOException {
     String id = new TicketKeys(keys, () -> atOrigin.plus(HOUR)).add(Duration.ZERO);
     assertThat(issuer().keyId()).isEqualTo(id);
@@ -465,6 +498,11 @@ class TicketJudgeTest {
 
   private void commit(AccessChange change) {
     change.proposeTo(log).join().orThrow();
+  }
+
+  private void noteRetiredKeysOf(Keys held) {
+    RetiredKeys.notes(log.part(AccessState.KIND), new Tickets(held, () -> atOrigin))
+        .forEach(this::commit);
   }
 
   private void shareSecrets() {
