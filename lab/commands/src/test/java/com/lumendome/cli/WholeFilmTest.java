@@ -3,7 +3,9 @@ package com.lumendome.cli;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.cli.shows.Unpublishing;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -16,6 +18,8 @@ import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.showings.PublicShowings;
+import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.Publisher;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
@@ -28,6 +32,9 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +113,34 @@ class WholeFilmTest {
     club.stop("origin1");
 
     assertThat(club.lumen(2, "unpublish", h264)).contains("gala");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aShowingThatIsScheduledMeanwhileHoldsUpOnlyItsOwnVersion(boolean isOwn) throws IOException {
+    String shown = isOwn ? h264 : store(3, VideoCodec.H264, "e".repeat(64));
+    soon(() -> club.lumen(0, "ticket", "encore", "ann"));
+    AtomicBoolean scheduled = new AtomicBoolean();
+
+    try (ControlClient log = new ControlClient(club.cluster());
+        OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
+      Supplier<Optional<List<Showing>>> overtaken =
+          () -> {
+            Optional<List<Showing>> seen = PublicShowings.ask(club.cluster(), operator);
+            if (!scheduled.getAndSet(true)) {
+              club.lumen(0, "showing schedule", shown, "--name=gala", "--in-s=500");
+            }
+            return seen;
+          };
+      if (isOwn) {
+        assertThatThrownBy(() -> Unpublishing.commit(h264, List.of(), log, overtaken))
+            .hasMessageContaining("are not over: gala");
+      } else {
+        Unpublishing.commit(h264, List.of(), log, overtaken);
+      }
+    }
+
+    assertThat(listing(h264).sellable()).isEqualTo(isOwn);
   }
 
   @ParameterizedTest

@@ -170,9 +170,7 @@ public final class ShowingCommand {
 
   private static String changeId(OriginClient origins) {
     try (ControlClient log = new ControlClient(origins.cluster())) {
-      return log.newChangeId().join().asQuery();
-    } catch (CompletionException e) {
-      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+      return log.newChangeId().asQuery();
     }
   }
 

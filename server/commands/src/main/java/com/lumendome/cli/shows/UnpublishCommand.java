@@ -10,7 +10,6 @@ import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.showings.PublicShowings;
-import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
@@ -19,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -58,15 +56,12 @@ public final class UnpublishCommand implements Callable<Integer> {
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
-      CompletableFuture<Optional<List<Showing>>> showings =
-          CompletableFuture.supplyAsync(
-              () -> PublicShowings.ask(cluster, quick), Thread::startVirtualThread);
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
-      CatalogueClient catalogue = new CatalogueClient(log);
-      Takedown takedown = new Takedown(show, catalogue.resolve(show).toUnpublish());
-      showings.join().ifPresent(all -> takedown.checkShowings(all, catalogue));
-      CatalogueClient.Done done = catalogue.commit(takedown.change(look.unfinished()));
-      if (showings.join().isEmpty() && !done.entries().isEmpty()) {
+      Unpublishing unpublishing =
+          Unpublishing.commit(
+              show, look.unfinished(), log, () -> PublicShowings.ask(cluster, quick));
+      CatalogueClient.Done done = unpublishing.done();
+      if (!unpublishing.sawShowings() && !done.entries().isEmpty()) {
         spec.commandLine()
             .getErr()
             .println(

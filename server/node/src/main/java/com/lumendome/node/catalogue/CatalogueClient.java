@@ -12,11 +12,16 @@ import java.util.List;
 /** The catalogue as a command sees it. Calls throw {@link LogUnavailableException}. */
 public record CatalogueClient(Proposer log) {
   /** A committed change, and the entries that it concerns. */
-  public record Done(long index, List<ShowEntry> entries) {}
+  public record Done(long index, List<ShowEntry> entries) {
+    /** It throws like {@link Outcome#orThrow}. */
+    public static Done of(Outcome outcome) {
+      Outcome.Committed committed = outcome.orThrow();
+      return new Done(committed.index(), List.of(Json.read(committed.result(), ShowEntry[].class)));
+    }
+  }
 
   public Done commit(CatalogueChange change) {
-    Outcome.Committed committed = change.proposeTo(log).join().orThrow();
-    return new Done(committed.index(), List.of(Json.read(committed.result(), ShowEntry[].class)));
+    return Done.of(change.proposeTo(log).join());
   }
 
   /** See {@link ShowCatalogue#named}. */

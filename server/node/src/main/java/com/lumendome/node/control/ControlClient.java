@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogPosition;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The control log as the operator's commands reach it, with the operator credential. Any thread may
- * call it, and nothing blocks.
+ * call it.
  */
 public final class ControlClient implements Proposer, AutoCloseable {
   /** Longer than a node's, since a command's first request also loads its code. */
@@ -70,9 +71,22 @@ public final class ControlClient implements Proposer, AutoCloseable {
     return host.submit(caller::read).thenApply(LogPosition::index);
   }
 
-  /** For a change that origins are to propose. It fails like {@link ControlLog#read}. */
-  public CompletableFuture<ChangeId> newChangeId() {
-    return readIndex().thenApply(after -> new ChangeId(host.random().nextLong(), after));
+  /**
+   * For a change that origins are to propose, or that rests on what the caller reads next. It
+   * blocks, and throws {@link LogUnavailableException} if the log is out of reach.
+   */
+  public ChangeId newChangeId() {
+    try {
+      return readIndex().thenApply(after -> new ChangeId(host.random().nextLong(), after)).join();
+    } catch (CompletionException e) {
+      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+    }
+  }
+
+  /** Proposes one change, under this id. */
+  public Proposer under(ChangeId id) {
+    return (part, change) ->
+        host.submit(() -> caller.propose(caller.read(), _ -> id, part, change));
   }
 
   /** What a member, an origin or a site says of its copy. The metrics credential will do. */

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A ticket key is retired by a change of files, which a node may miss, or lose in a restore. So
- * the nodes that have those files note it in the control log, in a form that release 0.6.0 keeps.
+ * A ticket key is retired by a change of files, which a node may miss, or lose in a restore. So the
+ * nodes that have those files note it in the control log, in a form that release 0.6.0 keeps.
  */
 public final class RetiredKeys {
   private static final String NOTE = "retired-";

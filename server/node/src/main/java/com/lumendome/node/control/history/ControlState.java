@@ -174,7 +174,7 @@ public final class ControlState {
     try {
       ControlPart part = parts.get(change.part());
       if (part == null) {
-        throw new BadInputException("the control state has no such part");
+        throw new BadInputException(change.whyRefused());
       }
       return new Applied(index, false, part.apply(index, change.bytes()));
     } catch (RuntimeException e) {
