@@ -150,14 +150,16 @@ public final class LinkLease implements LinkSupply {
       presumeWholeLink(nowUs);
     }
     Map<String, Report> heard = siblings.heard();
-    Map<String, Double> floors = siblings.floors(holder.floor());
+    // Only what is known is reported: a guess would go round the others for ever.
+    Map<String, Double> known = siblings.floors(holder.floor());
+    Map<String, Double> floors = siblings.withRoomForTheUnheard(known);
     // What an earlier life of this machine has lent is still in use until then.
     if (terms.alone() || nowUs - startUs >= SliceHolder.LENDING_US) {
       if (terms.alone() || nowUs - startUs >= SliceHolder.LENDING_US + GREETING_US) {
         seat.contend(terms.machines(), heard, hasFloor(), nowUs);
       }
       Map<String, Report> all = new TreeMap<>(heard);
-      all.put(self, report(demand, floors, nowUs));
+      all.put(self, report(demand, known, nowUs));
       keep(all, floors, nowUs);
     }
     seats.tick(nowUs);

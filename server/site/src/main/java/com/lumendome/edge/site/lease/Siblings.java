@@ -120,6 +120,20 @@ final class Siblings {
     return floors;
   }
 
+  /**
+   * Raises the floor of each machine that has not been heard since this one started to an equal
+   * share. Its file may have any capacity, and none gives more.
+   */
+  Map<String, Double> withRoomForTheUnheard(Map<String, Double> floors) {
+    Map<String, Double> raised = new TreeMap<>(floors);
+    for (String id : terms.machines().without(self)) {
+      if (!last.containsKey(id)) {
+        raised.merge(id, link() / terms.machines().count(), Math::max);
+      }
+    }
+    return raised;
+  }
+
   private boolean isSilent(Heard it) {
     return awakeUs - it.atUs > SILENT_US;
   }

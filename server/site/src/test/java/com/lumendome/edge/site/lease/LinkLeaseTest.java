@@ -321,6 +321,24 @@ class LinkLeaseTest {
   }
 
   @Test
+  void aKeeperThatRestartsLeavesRoomForAFloorFromBeforeTheCapacityWasLowered() {
+    start(file("site", LINK, 400, TWO.machines().ids()));
+    rig.cutOff("b", List.of("a", "r1", "r2", "r3"));
+
+    rig.start("a", TWO);
+    rig.run(4);
+    assertSlice("b", 0.5, false);
+    assertSlice("a", 0.5, true);
+
+    rig.cuts.clear();
+    rig.edit(TWO, "b");
+    rig.run(2);
+    rig.crash("b");
+    rig.run(3);
+    assertSlice("a", 0.64, true);
+  }
+
+  @Test
   void floorsFitBesideALargeOneFromBeforeTheSiteGrew() {
     start(file("site", LINK, 400, TWO.machines().ids()));
     LinkTerms grown = file("site", LINK, 400, FOUR.machines().ids());
