@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.function.ToDoubleFunction;
+import java.util.function.ToDoubleBiFunction;
 
 /**
  * One machine's share of its site's link. The machine that has the link's seat is the keeper, and
@@ -225,10 +225,10 @@ public final class LinkLease implements LinkSupply {
     // layers beside that machine's floor, the others go on as if they had no seat.
     boolean cramped = room < Math.min(siblings.floor(), formerRoom) && outgrow(all, room);
     boolean granting = seated && !cramped;
-    ToDoubleFunction<Report> floorOf =
-        it ->
+    ToDoubleBiFunction<String, Report> floorOf =
+        (id, it) ->
             Math.min(
-                siblings.floor(),
+                siblings.mostFloor(id, it.holding().floor()),
                 Math.max(cramped ? formerRoom : room, seated ? 0 : it.holding().floor()));
     double total = unrivalled && !cramped ? siblings.link() : pool(all, floors, floorOf);
     double spare = total - ledger.usedBeside(all.keySet(), floors, nowUs, nowUs + lifeUs);
@@ -250,7 +250,7 @@ public final class LinkLease implements LinkSupply {
                     report.sentUs(),
                     lifeUs,
                     rate,
-                    floorOf.applyAsDouble(report),
+                    floorOf.applyAsDouble(id, report),
                     granting),
                 nowUs);
           }
@@ -303,14 +303,14 @@ public final class LinkLease implements LinkSupply {
 
   /** A lender adds the floor that it really has, which is what any other keeper sets aside. */
   private static double pool(
-      Map<String, Report> all, Map<String, Double> floors, ToDoubleFunction<Report> floorOf) {
+      Map<String, Report> all, Map<String, Double> floors, ToDoubleBiFunction<String, Report> floorOf) {
     double sum = 0;
     for (Map.Entry<String, Double> floor : floors.entrySet()) {
       Report report = all.get(floor.getKey());
       if (report == null) {
         sum += floor.getValue();
       } else {
-        sum += report.holding().lends() ? report.holding().floor() : floorOf.applyAsDouble(report);
+        sum += report.holding().lends() ? report.holding().floor() : floorOf.applyAsDouble(floor.getKey(), report);
       }
     }
     return sum;

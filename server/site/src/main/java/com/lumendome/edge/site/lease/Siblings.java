@@ -11,7 +11,10 @@ final class Siblings {
   /** Twelve reports are missing. */
   static final long SILENT_US = 300_000;
 
-  private record Heard(Report report, long atUs) {}
+  /**
+   * @param offered the largest floor that this machine's former files have allowed since then
+   */
+  private record Heard(Report report, long atUs, double offered) {}
 
   private final String self;
   private final Map<String, Heard> last = new TreeMap<>();
@@ -29,6 +32,8 @@ final class Siblings {
   }
 
   void follow(LinkTerms edited) {
+    double usual = usualFloor();
+    last.replaceAll((_, it) -> new Heard(it.report, it.atUs, Math.max(it.offered, usual)));
     editedAtUs =
         edited.link() == terms.link() && edited.floorShare() == terms.floorShare()
             ? editedAtUs
@@ -52,7 +57,7 @@ final class Siblings {
     if (overtaken || !terms.machines().ids().contains(from)) {
       return false;
     }
-    last.put(from, new Heard(report, awakeUs));
+    last.put(from, new Heard(report, awakeUs, 0));
     return true;
   }
 
@@ -90,6 +95,27 @@ final class Siblings {
     return link() * lowest(terms.floorShare(), Report::floorShare);
   }
 
+  /**
+   * The most that a machine's floor may become. A large capacity raises none behind the back of a
+   * silent machine, which may become the keeper and set aside what it last heard.
+   */
+  double mostFloor(String machine, double held) {
+    double least = link() * LinkTerms.leastFloorShare(terms.machines().count());
+    return terms.machines().without(self).stream().anyMatch(id -> wouldMissARise(id, machine))
+        ? Math.min(floor(), Math.max(held, least))
+        : floor();
+  }
+
+  /** One whose file lacked that machine has not heard it, and so leaves it an equal share. */
+  private boolean wouldMissARise(String sibling, String machine) {
+    Heard it = last.get(sibling);
+    return it == null || (isSilent(it) && it.report.floors().containsKey(machine));
+  }
+
+  private double usualFloor() {
+    return link() * terms.floorShare();
+  }
+
   private double lowest(double own, ToDoubleFunction<Report> theirs) {
     double lowest = own;
     for (Heard it : last.values()) {
@@ -112,10 +138,10 @@ final class Siblings {
         (id, it) ->
             floors.merge(
                 id,
-                it.report.holding().floor(),
+                Math.max(it.report.holding().floor(), it.offered),
                 (hearsay, said) -> isSilent(it) ? Math.max(hearsay, said) : said));
     floors.put(self, own);
-    double usual = link() * terms.floorShare();
+    double usual = usualFloor();
     terms.machines().ids().forEach(id -> floors.merge(id, usual, Math::max));
     return floors;
   }

@@ -34,6 +34,21 @@ class LinkLeaseChaosTest {
   }
 
   @Test
+  void slicesAndFloorsFitTheLinkWhateverCapacitiesTheMachinesHave() {
+    LongStream.range(0, SEEDS)
+        .parallel()
+        .forEach(
+            seed -> {
+              LinkRig rig = new LinkRig(seed);
+              LinkTerms file = firstMachines(rig.random.nextInt(2, 6), LINK);
+              List<String> ids = file.machines().ids();
+              play(rig, file, _ -> file("site", LINK, rig.random.nextInt(50, 400), ids));
+              assertThat(rig.peak()).as("seed %d", seed).isLessThanOrEqualTo(LINK);
+              assertRecovered(rig, file, seed);
+            });
+  }
+
+  @Test
   void grantsFitTheLinkWhateverFilesTheMachinesHave() {
     LongStream.range(0, SEEDS)
         .parallel()

@@ -338,6 +338,54 @@ class LinkLeaseTest {
     assertSlice("a", 0.64, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloorRisesWithTheCapacityOnlyOnceEveryMachineKnowsOfIt(boolean byRestart) {
+    LinkTerms large = file("site", LINK, 400, TWO.machines().ids());
+    start(TWO);
+    rig.cutOff("b", List.of("a", "r1", "r2", "r3"));
+    rig.run(2);
+    if (byRestart) {
+      rig.start("a", large);
+    } else {
+      rig.edit(large, "a");
+    }
+    rig.run(4);
+
+    isolateOnly("a");
+    assertSlice("b", 0.64, true);
+    assertSlice("a", 0.36, false);
+
+    rig.cuts.clear();
+    rig.edit(large, "b");
+    rig.run(2);
+    isolateOnly("a");
+    assertSlice("a", 0.5, false);
+  }
+
+  @Test
+  void aKeeperLeavesRoomForAFloorThatASilentMachineMayHaveTakenOnItsWord() {
+    LinkTerms large = file("site", LINK, 400, TWO.machines().ids());
+    start(TWO);
+    rig.cuts.add(List.of("a", "b"));
+    rig.cutOff("b", REGISTRARS);
+    rig.run(2);
+    rig.edit(large, "a", "b");
+    rig.run(1);
+    rig.edit(TWO, "b");
+
+    isolateOnly("a");
+    assertSlice("a", 0.5, false);
+    assertSlice("b", 0.5, true);
+  }
+
+  private void isolateOnly(String id) {
+    rig.cuts.clear();
+    rig.cutOff(id, TWO.machines().without(id));
+    rig.cutOff(id, REGISTRARS);
+    rig.run(4);
+  }
+
   @Test
   void floorsFitBesideALargeOneFromBeforeTheSiteGrew() {
     start(file("site", LINK, 400, TWO.machines().ids()));
