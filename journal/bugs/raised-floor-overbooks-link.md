@@ -13,3 +13,5 @@
 **Cost.** Beside a dead machine, a machine that restarts, or whose capacity is raised, has only the floor of the usual capacity. That matters while it has no lease, and only above 2.4 times the usual capacity with two machines, or 1.6 times with four.
 
 **Tests.** In `LinkLeaseTest`, `aFloorRisesWithTheCapacityOnlyOnceEveryMachineKnowsOfIt` and `aKeeperLeavesRoomForAFloorThatASilentMachineMayHaveTakenOnItsWord`. `LinkLeaseChaosTest.slicesAndFloorsFitTheLinkWhateverCapacitiesTheMachinesHave` plays random capacities.
+
+With both fixes, no link was overbooked in 300 random fault schedules from seed 2,900,001,900. In one, 2,900,002,106, a base layer was late, just as it is without them.

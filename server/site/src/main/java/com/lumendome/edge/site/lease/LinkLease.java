@@ -303,14 +303,19 @@ public final class LinkLease implements LinkSupply {
 
   /** A lender adds the floor that it really has, which is what any other keeper sets aside. */
   private static double pool(
-      Map<String, Report> all, Map<String, Double> floors, ToDoubleBiFunction<String, Report> floorOf) {
+      Map<String, Report> all,
+      Map<String, Double> floors,
+      ToDoubleBiFunction<String, Report> floorOf) {
     double sum = 0;
     for (Map.Entry<String, Double> floor : floors.entrySet()) {
       Report report = all.get(floor.getKey());
       if (report == null) {
         sum += floor.getValue();
       } else {
-        sum += report.holding().lends() ? report.holding().floor() : floorOf.applyAsDouble(floor.getKey(), report);
+        sum +=
+            report.holding().lends()
+                ? report.holding().floor()
+                : floorOf.applyAsDouble(floor.getKey(), report);
       }
     }
     return sum;
