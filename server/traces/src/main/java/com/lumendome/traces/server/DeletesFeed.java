@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,15 +86,14 @@ public final class DeletesFeed {
 
   private record Copy(String tag, BanReceipts receipts, List<Tombstone> tombstones) {}
 
-  private record Listing(String tag, NavigableSet<String> keys) {}
-
   private final Node node;
   private final TraceStore store;
   private final Supplier<ClockReading> clock;
   private final Saver saver;
+  private final Lock updating = new ReentrantLock();
 
   /** Kept, so that the names are not hashed again for each page and each site. */
-  private volatile Listing latest = new Listing("", new TreeSet<>());
+  private DeletesListing latest = DeletesListing.NONE;
 
   private DeletesFeed(Node node, TraceStore store, Supplier<ClockReading> clock, Saver saver) {
     this.clock = clock;
@@ -110,12 +111,16 @@ public final class DeletesFeed {
 
   private Response answer(Request request) throws ExecutionException, InterruptedException {
     List<String> known = List.of(request.query("unless").orElse("").split(",", -1));
-    Listing kept = latest;
-    Copy copy = copyUnless(tag -> known.contains(tag) || tag.equals(kept.tag()));
-    NavigableSet<String> keys = known.contains(copy.tag()) ? new TreeSet<>() : keysOf(copy, kept);
+    String tag = copyUnless(_ -> true).tag();
+    NavigableSet<String> keys = new TreeSet<>();
+    if (!known.contains(tag)) {
+      DeletesListing listing = listing();
+      tag = listing.tag();
+      keys = listing.keys();
+    }
     ClockReading now = clock.get();
     return Response.json(
-        News.page(copy.tag(), keys, request.query("after").orElse(""), now.wallMs()).with(now));
+        News.page(tag, keys, request.query("after").orElse(""), now.wallMs()).with(now));
   }
 
   private Response redeem(Request request) throws ExecutionException, InterruptedException {
@@ -124,13 +129,11 @@ public final class DeletesFeed {
     if (receipts.size() > MAX_RECEIPTS) {
       throw new BadInputException("a request holds up to " + MAX_RECEIPTS + " receipts");
     }
-    Listing kept = latest;
-    Copy copy = copyUnless(kept.tag()::equals);
-    Set<String> held = keysOf(copy, kept);
+    DeletesListing held = listing();
     List<Tombstone> lost =
         receipts.stream()
-            .filter(receipt -> !held.contains(receipt))
-            .flatMap(receipt -> copy.receipts().redeem(receipt).stream())
+            .filter(receipt -> !held.keys().contains(receipt))
+            .flatMap(receipt -> held.receipts().redeem(receipt).stream())
             .map(NamelessBan::note)
             .toList();
     return Response.json(saver.save(lost));
@@ -143,17 +146,18 @@ public final class DeletesFeed {
     return held.orElseThrow(() -> new HttpError(503, "it has not caught up"));
   }
 
-  private NavigableSet<String> keysOf(Copy copy, Listing kept) {
-    if (copy.tag().equals(kept.tag())) {
-      return kept.keys();
+  /** One request at a time brings it up to date, so that the others share that work. */
+  private DeletesListing listing() throws ExecutionException, InterruptedException {
+    updating.lockInterruptibly();
+    try {
+      Copy copy = copyUnless(latest.tag()::equals);
+      if (!copy.tag().equals(latest.tag())) {
+        latest = latest.next(copy.tag(), copy.receipts(), copy.tombstones());
+      }
+      return latest;
+    } finally {
+      updating.unlock();
     }
-    Set<String> deleted = DeletedViewers.of(copy.tombstones()).keys();
-    NavigableSet<String> keys = new TreeSet<>(deleted);
-    for (String key : deleted) {
-      NamelessBan.parse(key).flatMap(copy.receipts()::issue).ifPresent(keys::add);
-    }
-    latest = new Listing(copy.tag(), keys);
-    return keys;
   }
 
   /** On the store's thread. The names are hashed on the request's. */
