@@ -206,9 +206,9 @@ public final class TraceClient implements StorePages, AutoCloseable {
       throw new IOException("nothing was deleted; run it again (" + String.join("; ", gaps) + ")");
     }
     Set<String> known = new TreeSet<>();
+    String target = path + "/before/" + delete.generation() + "?at=" + now.toEpochMilli();
     for (List<String> group : groups) {
-      for (byte[] body :
-          callTwo(group, "DELETE", path + "/before/" + delete.generation(), new byte[0], gaps)) {
+      for (byte[] body : callTwo(group, "DELETE", target, new byte[0], gaps)) {
         known.addAll(Json.read(body, DeleteAnswer.class).groups());
       }
     }

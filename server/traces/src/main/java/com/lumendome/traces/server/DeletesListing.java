@@ -18,7 +18,8 @@ import java.util.TreeSet;
  */
 record DeletesListing(
     String tag, BanReceipts receipts, Set<Tombstone> tombstones, NavigableSet<String> keys) {
-  static final DeletesListing NONE = new DeletesListing("", new BanReceipts(0), Set.of(), new TreeSet<>());
+  static final DeletesListing NONE =
+      new DeletesListing("", new BanReceipts(0), Set.of(), new TreeSet<>());
 
   /** It hashes only the new names, since a long list would take longer than a site waits. */
   DeletesListing next(String nextTag, BanReceipts issuer, List<Tombstone> all) {
@@ -27,7 +28,10 @@ record DeletesListing(
     // The history of shows follows from several notes together.
     List<Tombstone> unlisted =
         all.stream()
-            .filter(it -> !kept.tombstones.contains(it) || (Deletes.holdsNotes(it.show()) && NamelessBan.in(it).isEmpty()))
+            .filter(
+                it ->
+                    !kept.tombstones.contains(it)
+                        || (Deletes.holdsNotes(it.show()) && NamelessBan.in(it).isEmpty()))
             .toList();
     NavigableSet<String> nextKeys = new TreeSet<>(kept.keys);
     for (String key : DeletedViewers.of(unlisted).keys()) {

@@ -310,10 +310,21 @@ public final class TraceServer implements PeerMachine {
       DeleteIntent intent =
           fromDeletes(deletes -> deletes.intents(delete)).stream()
               .findFirst()
-              .orElseGet(() -> new DeleteIntent(delete, Instant.now()));
+              .orElseGet(() -> new DeleteIntent(delete, timeOfDelete(request)));
       saveOrFail(intent.tombstone());
     }
     return delete(delete.tombstone());
+  }
+
+  /**
+   * The request may have waited through a pause, and a later time would pass for another delete.
+   */
+  private static Instant timeOfDelete(Request request) {
+    Optional<String> atMs = request.query("at");
+    if (atMs.isPresent() && !atMs.get().matches("[0-9]{1,15}")) {
+      throw new BadInputException("'at' must be in milliseconds since 1970");
+    }
+    return atMs.map(Long::parseLong).map(Instant::ofEpochMilli).orElseGet(Instant::now);
   }
 
   /** A read changes nothing, so the store stays up to say which file is damaged. */

@@ -28,13 +28,16 @@ class DeletesListingTest {
     DeletesListing next = first.next("", RECEIPTS, more);
 
     assertThat(next.keys()).hasSize(6).isEqualTo(anew(RECEIPTS, more).keys());
-    assertThat(first.keys()).hasSize(2).allSatisfy(key -> assertThat(next.keys().floor(key)).isSameAs(key));
+    assertThat(first.keys())
+        .hasSize(2)
+        .allSatisfy(key -> assertThat(next.keys().floor(key)).isSameAs(key));
   }
 
   @Test
   void nothingStaysOfAnotherLineageOrOfADeleteThatAFailedWriteHasLost() {
     BanReceipts other = new BanReceipts(8);
-    assertThat(first.next("", other, List.of(ANN, INTENT))).isEqualTo(anew(other, List.of(ANN, INTENT)));
+    assertThat(first.next("", other, List.of(ANN, INTENT)))
+        .isEqualTo(anew(other, List.of(ANN, INTENT)));
     assertThat(first.next("", RECEIPTS, List.of(BOB))).isEqualTo(anew(RECEIPTS, List.of(BOB)));
   }
 
