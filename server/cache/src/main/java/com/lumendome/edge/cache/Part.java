@@ -3,6 +3,8 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.fill.Urgency;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -60,6 +62,14 @@ public record Part(
 
   public boolean isWhole() {
     return ranges.isEmpty();
+  }
+
+  /** The most that a whole file at this path can take. A manifest is smaller than that catalog. */
+  int mostFileBytes() {
+    if (path.endsWith(".pack")) {
+      return SegmentIndex.MAX_TILE_BYTES;
+    }
+    return path.endsWith("/index") ? SegmentIndex.BYTES : Manifest.MAX_SEGMENTS * Digest.BYTES;
   }
 
   /** The file that holds one of the ranges. */

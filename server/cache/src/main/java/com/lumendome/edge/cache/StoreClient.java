@@ -56,6 +56,11 @@ final class StoreClient implements AutoCloseable {
 
   record Reply(int status, byte[] body) {}
 
+  /** The bytes of a file that an answer may put on the heap. */
+  record Kept(int from, int length, boolean isWholeFile) {
+    static final Kept NOTHING = new Kept(0, 0, false);
+  }
+
   private final Names names;
 
   /** Each look-up takes a thread, and a busy site makes thousands of requests a second. */
@@ -95,7 +100,7 @@ final class StoreClient implements AutoCloseable {
             .build();
   }
 
-  CompletableFuture<Reply> send(URI store, ClassicHttpRequest request) {
+  CompletableFuture<Reply> send(URI store, ClassicHttpRequest request, Kept kept) {
     int usualPort = store.getScheme().equalsIgnoreCase("https") ? 443 : 80;
     Address address =
         new Address(
@@ -108,13 +113,13 @@ final class StoreClient implements AutoCloseable {
               if (at == null) {
                 throw failed("its name cannot be looked up: " + Failures.describe(failure));
               }
-              return exchange(store.getScheme(), address, at, request);
+              return exchange(store.getScheme(), address, at, request, kept);
             },
             Thread::startVirtualThread);
   }
 
   private Reply exchange(
-      String scheme, Address address, InetSocketAddress at, ClassicHttpRequest request) {
+      String scheme, Address address, InetSocketAddress at, ClassicHttpRequest request, Kept kept) {
     long deadlineNs = System.nanoTime() + MOST_STALLS * stall.toNanos();
     HttpHost host = new HttpHost(scheme, at.getAddress(), address.host(), address.port());
     try {
@@ -122,7 +127,7 @@ final class StoreClient implements AutoCloseable {
       // A ping asks only whether this very server answers.
       boolean isPing = request.getMethod().equals("HEAD");
       context.setRequestConfig(isPing ? PING : FETCH);
-      Reply reply = http.execute(host, request, context, answer -> read(answer, deadlineNs));
+      Reply reply = http.execute(host, request, context, answer -> read(answer, kept, deadlineNs));
       if (!isPing && reply.status() >= HttpStatus.SC_SERVER_ERROR) {
         names.failed(address, at);
       } else if (!isPing) {
@@ -142,23 +147,29 @@ final class StoreClient implements AutoCloseable {
     }
   }
 
-  private Reply read(ClassicHttpResponse answer, long deadlineNs) throws IOException {
+  private Reply read(ClassicHttpResponse answer, Kept kept, long deadlineNs) throws IOException {
     if (answer.getEntity() == null) {
       return new Reply(answer.getCode(), new byte[0]);
     }
+    // A server may ignore the range, and send the whole file.
+    long start = answer.getCode() == HttpStatus.SC_PARTIAL_CONTENT ? 0 : kept.from;
+    int most = kept.isWholeFile && answer.getCode() == HttpStatus.SC_OK ? kept.length : MAX_BODY_BYTES;
+    long stated = answer.getEntity().getContentLength();
     ByteArrayOutputStream body =
-        new ByteArrayOutputStream(
-            Math.clamp(answer.getEntity().getContentLength(), 0, MAX_BODY_BYTES));
+        new ByteArrayOutputStream(stated > most ? 0 : Math.clamp(stated, 0, kept.length));
     InputStream in = answer.getEntity().getContent();
     byte[] piece = new byte[PIECE_BYTES];
+    long at = 0;
     for (int count = in.read(piece); count >= 0; count = in.read(piece)) {
-      body.write(piece, 0, count);
-      if (body.size() > MAX_BODY_BYTES || System.nanoTime() - deadlineNs > 0) {
+      int first = Math.clamp(start - at, 0, count);
+      body.write(piece, first, Math.min(count - first, kept.length - body.size()));
+      at += count;
+      if (Math.max(at, stated) > most || System.nanoTime() - deadlineNs > 0) {
         // Closing the stream would read the rest.
         ((EofSensorInputStream) in).abort();
         throw failed(
-            "its answer is over %d MB, or took over %d ms"
-                .formatted(MAX_BODY_BYTES >> 20, MOST_STALLS * stall.toMillis()));
+            "its answer is over %d bytes, or took over %d ms"
+                .formatted(most, MOST_STALLS * stall.toMillis()));
       }
     }
     return new Reply(answer.getCode(), body.toByteArray());

@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.edge.cache.StoreClient.Kept;
 import com.lumendome.edge.cache.StoreClient.Reply;
 import com.lumendome.media.Grid;
 import com.lumendome.node.fill.SourceLoad;
@@ -28,7 +29,7 @@ record StoreSource(
   @Override
   public CompletableFuture<byte[]> get(Part part) {
     if (part.isWhole()) {
-      return send(client, request(part, part.path())).thenApply(Reply::body);
+      return send(client, request(part, part.path()), new Kept(0, part.mostFileBytes(), true)).thenApply(Reply::body);
     }
     List<CompletableFuture<byte[]>> runs = new ArrayList<>();
     List<Part.Range> ranges = part.ranges();
@@ -57,7 +58,7 @@ record StoreSource(
   @Override
   public CompletableFuture<SourceLoad> ping() {
     return client
-        .send(base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build())
+        .send(base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build(), Kept.NOTHING)
         .thenApply(answer -> answer.status() / 100 == 3 ? answer : accepted(answer))
         .thenApply(_ -> SourceLoad.UNKNOWN);
   }
@@ -74,17 +75,16 @@ record StoreSource(
     return send(
             run.getFirst().level() == Grid.BASE_LEVEL ? client : sharpClient,
             request(part, part.pack(run.getFirst()))
-                .setHeader("range", "bytes=" + from + "-" + (until - 1)))
+                .setHeader("range", "bytes=" + from + "-" + (until - 1)),
+            new Kept(from, until - from, false))
         .thenApply(
             answer -> {
-              // A server may ignore the range, and send the whole file.
-              int start = answer.status() == 206 ? from : 0;
               byte[] body = answer.body();
-              body = body.length < until - start ? Arrays.copyOf(body, until - start) : body;
+              body = body.length < until - from ? Arrays.copyOf(body, until - from) : body;
               ByteBuffer wanted =
                   ByteBuffer.allocate(run.stream().mapToInt(Part.Range::length).sum());
               for (Part.Range range : run) {
-                wanted.put(body, range.offset() - start, range.length());
+                wanted.put(body, range.offset() - from, range.length());
               }
               return wanted.array();
             });
@@ -95,8 +95,8 @@ record StoreSource(
         base.toASCIIString() + "/" + folderOf.apply(part.show().toString()) + "/" + file);
   }
 
-  private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request) {
-    return over.send(base, request.build()).thenApply(StoreSource::accepted);
+  private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request, Kept kept) {
+    return over.send(base, request.build(), kept).thenApply(StoreSource::accepted);
   }
 
   private static Reply accepted(Reply answer) {

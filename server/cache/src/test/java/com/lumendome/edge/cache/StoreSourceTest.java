@@ -14,12 +14,14 @@ import com.lumendome.node.net.Names;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowFolder;
+import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -50,6 +52,7 @@ class StoreSourceTest {
   private static final Duration WAIT = Duration.ofSeconds(30);
   private static final Duration TRICKLE_GAP = Duration.ofMillis(50);
   private static final int TRICKLE_PARTS = 100;
+  private static final int HUGE_BYTES = 30_000_000;
 
   enum Way {
     RIGHT,
@@ -259,10 +262,50 @@ class StoreSourceTest {
       for (int status : List.of(200, 503, 200, 503, 503, 503, 503, 503, 503, 503, 503)) {
         assertThat(names.resolve(cache).get().getAddress()).isEqualTo(both[0]);
         URI url = URI.create("http://" + cache + "/status/" + status);
-        client.send(url, ClassicRequestBuilder.get(url).build()).get();
+        client.send(url, ClassicRequestBuilder.get(url).build(), StoreClient.Kept.NOTHING).get();
       }
     }
     assertThat(names.resolve(cache).get().getAddress()).isEqualTo(both[1]);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "catalog", "1/index", "1/0.pack"})
+  void anAnswerThatIsLargerThanItsFileCanBeIsRefused(String file) {
+    for (int length : List.of(HUGE_BYTES, 0)) {
+      assertThat(http.source(huge(length)).get(Part.whole(show, file)))
+          .failsWithin(WAIT)
+          .withThrowableThat()
+          .withMessageContaining("its answer is over");
+    }
+  }
+
+  @Test
+  void ofAHugeAnswerOnlyTheRangeIsKept() throws Exception {
+    Source store = http.source(huge(HUGE_BYTES));
+    Part part = new Part(show, "1", List.of(new Part.Range(5, 900, 7)));
+    store.get(part).get();
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getTotalThreadAllocatedBytes();
+
+    assertThat(store.get(part).get()).hasSize(7);
+
+    assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(HUGE_BYTES);
+  }
+
+  /** A store that answers everything with 30 MB. With a {@code length} of 0 it does not say so. */
+  private URI huge(int length) {
+    server.createContext(
+        "/huge" + length,
+        exchange -> {
+          try (exchange) {
+            exchange.sendResponseHeaders(200, length);
+            byte[] piece = new byte[HUGE_BYTES / 1_000];
+            for (int i = 0; i < 1_000; i++) {
+              exchange.getResponseBody().write(piece);
+            }
+          }
+        });
+    return url(Way.RIGHT).resolve("/huge" + length);
   }
 
   @Test
