@@ -34,6 +34,7 @@ import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -169,6 +170,22 @@ class WarmIT {
     Files.delete(cached(show).resolve("1.sharp"));
 
     await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%") && segments(show) == 40);
+  }
+
+  @Test
+  void alsoTheEndOfAFileThatAPowerCutHasLeftShort() throws Exception {
+    start(100, "");
+    String show = publish("encore", 10, 1);
+    lumen(0, "warm", "encore");
+    started.removeLast().close();
+    Path extent = cached(show).resolve("0.sharp");
+    long whole = Files.size(extent);
+    Files.write(extent, Arrays.copyOf(Files.readAllBytes(extent), (int) whole / 2));
+
+    startSite();
+
+    await().atMost(WAIT.multipliedBy(2)).until(() -> Files.size(extent) >= whole);
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
   }
 
   @Test

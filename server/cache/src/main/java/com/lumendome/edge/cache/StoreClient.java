@@ -153,7 +153,8 @@ final class StoreClient implements AutoCloseable {
     }
     // A server may ignore the range, and send the whole file.
     long start = answer.getCode() == HttpStatus.SC_PARTIAL_CONTENT ? 0 : kept.from;
-    int most = kept.isWholeFile && answer.getCode() == HttpStatus.SC_OK ? kept.length : MAX_BODY_BYTES;
+    int most =
+        kept.isWholeFile && answer.getCode() == HttpStatus.SC_OK ? kept.length : MAX_BODY_BYTES;
     long stated = answer.getEntity().getContentLength();
     ByteArrayOutputStream body =
         new ByteArrayOutputStream(stated > most ? 0 : Math.clamp(stated, 0, kept.length));

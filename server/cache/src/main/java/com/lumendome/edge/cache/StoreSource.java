@@ -29,7 +29,8 @@ record StoreSource(
   @Override
   public CompletableFuture<byte[]> get(Part part) {
     if (part.isWhole()) {
-      return send(client, request(part, part.path()), new Kept(0, part.mostFileBytes(), true)).thenApply(Reply::body);
+      return send(client, request(part, part.path()), new Kept(0, part.mostFileBytes(), true))
+          .thenApply(Reply::body);
     }
     List<CompletableFuture<byte[]>> runs = new ArrayList<>();
     List<Part.Range> ranges = part.ranges();
@@ -58,7 +59,8 @@ record StoreSource(
   @Override
   public CompletableFuture<SourceLoad> ping() {
     return client
-        .send(base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build(), Kept.NOTHING)
+        .send(
+            base, ClassicRequestBuilder.head(base.toASCIIString() + "/ping").build(), Kept.NOTHING)
         .thenApply(answer -> answer.status() / 100 == 3 ? answer : accepted(answer))
         .thenApply(_ -> SourceLoad.UNKNOWN);
   }
@@ -95,7 +97,8 @@ record StoreSource(
         base.toASCIIString() + "/" + folderOf.apply(part.show().toString()) + "/" + file);
   }
 
-  private CompletableFuture<Reply> send(StoreClient over, ClassicRequestBuilder request, Kept kept) {
+  private CompletableFuture<Reply> send(
+      StoreClient over, ClassicRequestBuilder request, Kept kept) {
     return over.send(base, request.build(), kept).thenApply(StoreSource::accepted);
   }
 

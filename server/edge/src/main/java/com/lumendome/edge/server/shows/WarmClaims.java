@@ -69,11 +69,15 @@ final class WarmClaims {
             : Answers.await(cache.worthOnDiskMs(Digest.parse(show)));
     if (manifest != null && !orders.isEmpty()) {
       OwnPart own = Answers.await(cache.ownPart(manifest));
+      long bytes = Cache.diskBytes(manifest, own.segments());
+      long had = before == null ? 0 : before.bytes();
+      // A file that is cut short still says that it is full. A sibling's part may be evicted.
+      long least = own.segments() == manifest.segments() ? had : Math.min(had, bytes);
       return new Claim(
           show,
           manifest.title(),
-          Cache.diskBytes(manifest, own.segments()),
-          own.isWhole(),
+          bytes,
+          own.isWhole() && bytesOnDisk >= least,
           worthMs,
           orders,
           before);

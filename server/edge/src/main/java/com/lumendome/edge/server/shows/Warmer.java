@@ -2,6 +2,7 @@ package com.lumendome.edge.server.shows;
 
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.disk.Pin;
+import com.lumendome.edge.cache.machine.placement.OwnPart;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.server.shows.WarmPlan.Claim;
@@ -309,14 +310,16 @@ public final class Warmer {
   private Job start(Claim claim, WarmOrder order, boolean isNamed, PlacementJob.Kind kind) {
     Manifest manifest = claims.manifest(order.show());
     double mbps = claim.mbps();
+    OwnPart own = Answers.await(cache.ownPart(manifest));
     // A site's machines share the rate as they share the show.
-    double share =
-        Math.max(1.0, Answers.await(cache.ownPart(manifest)).segments()) / manifest.segments();
+    double share = Math.max(1.0, own.segments()) / manifest.segments();
+    // Only reading it all shows which tiles the files have lost.
+    boolean isTorn = claim.wasFulfilled() && own.isWhole() && !claim.isWhole();
     CompletableFuture<Optional<Answer.Failed>> ended = new CompletableFuture<>();
     PlacementJob work =
         new PlacementJob(
             manifest.id(),
-            kind,
+            isTorn ? PlacementJob.Kind.ORDERED : kind,
             claim.byMs(),
             mbps > 0 ? mbps * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
