@@ -8,6 +8,8 @@
 
 **Fix.** The total passes its height of the last 5 s only once the new one has lasted that long. Viewers who come back after a dip count at once.
 
+**The first fix repeated every dip 5 s later,** as an independent model tester of it showed. It went by the highest total that had lasted, and none has for 5 s after a dip. It now goes by the highest that was shown. The test had looked only before and after the echo.
+
 **Cost.** Newcomers reach the total after 5.5 s, not 0.5 s. The rows are as quick as before.
 
 **Test.** `FleetStateTest#aViewerThatMovesBetweenTwoSitesAnswersCountsOnceWhileTheFirstAnswerStands` and `#aViewerCountsOnceUntilTheSiteThatItLeftUnheardDropsIt`. Both gave 13 without the fix.

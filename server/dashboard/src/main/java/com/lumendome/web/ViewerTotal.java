@@ -22,9 +22,9 @@ final class ViewerTotal {
    * One round's outcome.
    *
    * @param median of three rounds, which leaves out one that fell in the midst of a move
-   * @param lasting the least median of the time in which a viewer can count twice
+   * @param shown no more than has lasted for as long as a viewer can count twice, or was shown then
    */
-  private record Total(long atMs, int median, int lasting) {}
+  private record Total(long atMs, int median, int shown) {}
 
   /**
    * Takes one round's sums.
@@ -42,12 +42,11 @@ final class ViewerTotal {
     int median = rounds.stream().sorted().toList().get(rounds.size() / 2);
     totals.removeIf(total -> total.atMs < nowMs - TWICE_MS);
     int lasting = totals.stream().mapToInt(Total::median).reduce(median, Math::min);
-    totals.add(new Total(nowMs, median, lasting));
+    int most = totals.stream().mapToInt(Total::shown).reduce(lasting, Math::max);
+    totals.add(new Total(nowMs, median, Math.min(median, most)));
   }
 
-  /** The latest median, but no more than has lately lasted. */
   int count() {
-    int most = totals.stream().mapToInt(Total::lasting).max().orElse(0);
-    return totals.isEmpty() ? 0 : Math.min(totals.getLast().median, most);
+    return totals.isEmpty() ? 0 : totals.getLast().shown;
   }
 }

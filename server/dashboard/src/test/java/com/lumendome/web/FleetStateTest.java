@@ -170,9 +170,12 @@ class FleetStateTest {
     play(6_000, "s1", rescuer(12, 0));
     play(2_000, "s1", rescuer(8, 0));
     assertThat(fleet.view("").viewers()).isEqualTo(8);
-    play(1_000, "s1", rescuer(15, 0));
-    assertThat(fleet.view("").viewers()).isEqualTo(12);
-    play(5_000, "s1", rescuer(15, 0));
+    play(500, "s1", rescuer(15, 0));
+    for (int round = 0; round < 10; round++) {
+      play(500, "s1", rescuer(15, 0));
+      assertThat(fleet.view("").viewers()).isEqualTo(12);
+    }
+    play(500, "s1", rescuer(15, 0));
     assertThat(fleet.view("").viewers()).isEqualTo(15);
   }
 
