@@ -100,6 +100,7 @@ class UpgradeIT {
     assertThat(run("scenario.yaml").exitsWith(2)).contains("an earlier build's lumen.jar");
 
     Launched run = run("earlier.jar");
+    String natives = "-Djava.library.path=" + earlier.resolveSibling("native");
     for (boolean onEarlierJar : new boolean[] {true, false}) {
       Awaitility.await()
           .atMost(Duration.ofMinutes(2))
@@ -109,6 +110,7 @@ class UpgradeIT {
                       .descendants()
                       .map(process -> process.info().commandLine().orElse(""))
                       .filter(line -> line.endsWith(" traces1"))
+                      .filter(line -> line.contains(natives) == onEarlierJar)
                       .anyMatch(line -> line.contains(earlier.toString()) == onEarlierJar));
     }
     assertThat(run.exitsWith(0)).contains("1 of 9 nodes were upgraded", "Every promise held.");

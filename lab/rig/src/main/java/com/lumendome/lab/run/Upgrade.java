@@ -18,6 +18,7 @@ import java.util.List;
 /** A run whose nodes begin on an earlier build, and come back on this one when they restart. */
 final class Upgrade {
   private static final String MAIN_CLASS_FILE = "com/lumendome/cli/Lumen.class";
+  private static final String LIBRARY_PATH = "-Djava.library.path=";
 
   private final Path jar;
   private final Scenario scenario;
@@ -53,11 +54,14 @@ final class Upgrade {
     }
   }
 
-  /** The same command on the earlier build, which brings its own native libraries. */
+  /** The same command on the earlier build, whose native libraries lie beside its jar. */
   List<String> earlier(List<String> command) {
     List<String> changed = new ArrayList<>(command);
     changed.set(changed.indexOf("-cp") + 1, jar.toString());
-    changed.removeIf(option -> option.startsWith("-Djava.library.path="));
+    String natives =
+        "%1$s:%1$s/META-INF/native:%1$s/com/amazon/corretto/crypto/provider"
+            .formatted(jar.resolveSibling("native"));
+    changed.replaceAll(it -> it.startsWith(LIBRARY_PATH) ? LIBRARY_PATH + natives : it);
     return changed;
   }
 
