@@ -6,12 +6,14 @@
 
 **Cause.** While `s1-2` was paused with a floor of 48% of the link, an edit of the capacity lowered the floors to 45%. Then the keeper, `s1-1`, restarted. It had forgotten the other's floor, set aside the 45% of its own map, and leased itself 55%. The pause only made it brief: beside a machine that is cut off, the sum stays at up to 114% for as long as the cut lasts. The excess is base layers, so grants alone still fitted. It was not shown on real processes.
 
-**Fix.** For a machine that it has not heard since its own start, a keeper sets aside an equal share of the link, which is the most that any capacity gives. It does not report that guess to the others, which would hand it back for ever. The same mistake [in the other direction](raised-floor-overbooks-link.md) had a fix of its own.
+**Fix.** For a machine that it has not heard since its own start, a keeper sets aside the largest floor that its data folder notes. Without a note it takes an equal share of the link, which is the most that any capacity gives. It does not report that guess to the others, which would hand it back for ever. The same mistake [in the other direction](raised-floor-overbooks-link.md) had a fix of its own.
 
-**Not chosen.** To keep the floors in the data folder: a new disk lacks them, and a machine that was stopped has missed edits. To set an equal share aside for every silent machine: each crash would cost that. To make `map apply` refuse the edit: a machine can fall silent just after the check.
+**The first fix always took the equal share.** An independent model tester of it restarted one of four machines beside three dead ones, with no edit at all. It had 25% of the link instead of 64%, and all its viewers stalled. The note had been passed over, since a machine that was stopped has missed edits. But no floor rises beside a silent machine, so it has missed none that matter.
 
-**Cost.** A keeper that starts beside a dead machine leases 50% of the link instead of 64% in a site of two, and 75% instead of 88% in one of four. That lasts until it hears that machine, or the machine leaves the map.
+**Not chosen.** To set an equal share aside for every silent machine: each crash would cost that. To make `map apply` refuse the edit: a machine can fall silent just after the check.
+
+**Cost.** A keeper that starts without the note beside a dead machine leases 50% of the link instead of 64% in a site of two, and 75% instead of 88% in one of four. Beside three dead of four it has 25%, which is too little for a full site's base layers. That lasts until it hears that machine, or the machine leaves the map.
 
 **Limit.** The equal share is that of the keeper's own map. A machine that has missed a lower link or a new sibling can have more. `map apply` refuses those edits beside it, but a copied file is not checked.
 
-**Tests.** `OverbookedLinkTest`, and `LinkLeaseTest.aKeeperThatRestartsLeavesRoomForAFloorFromBeforeTheCapacityWasLowered`.
+**Tests.** `OverbookedLinkTest`, and in `LinkLeaseTest`, `aKeeperThatRestartsLeavesRoomForAFloorFromBeforeTheCapacityWasLowered`, `alsoByWhatItsDataFolderSays` and `atTheUsualCapacityARestartBesideDeadMachinesCostsNothing`. `MapApplyTest#aMachineRemembersItsDeadSiblingsFloorOverARestart` has the file. [An old disk](old-disk-forgets-large-floor.md) is still open.

@@ -10,6 +10,8 @@
 
 **Failed attempts.** To raise a floor as far as a silent machine's last report allowed: the link was still overbooked in at least 2 of 5,000 seeds. To raise none beside any silent machine: new machines then got less than they safely can, and `floorsFitBesideALargeOneFromBeforeTheSiteGrew` failed.
 
+**The fix at first kept that floor in bytes a second.** An independent model tester of it raised `link_mbps` tenfold beside a dead machine and put it back, which left the survivor nothing. It is now a share of the link: see `aLinkThatIsRaisedAndPutBackBesideADeadMachineCostsNothing`.
+
 **Cost.** Beside a dead machine, a machine that restarts, or whose capacity is raised, has only the floor of the usual capacity. That matters while it has no lease, and only above 2.4 times the usual capacity with two machines, or 1.6 times with four.
 
 **Tests.** In `LinkLeaseTest`, `aFloorRisesWithTheCapacityOnlyOnceEveryMachineKnowsOfIt` and `aKeeperLeavesRoomForAFloorThatASilentMachineMayHaveTakenOnItsWord`. `LinkLeaseChaosTest.slicesAndFloorsFitTheLinkWhateverCapacitiesTheMachinesHave` plays random capacities.

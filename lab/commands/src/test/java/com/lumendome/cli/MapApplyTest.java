@@ -245,6 +245,27 @@ class MapApplyTest {
   }
 
   @Test
+  void aMachineRemembersItsDeadSiblingsFloorOverARestart() throws IOException {
+    runOn(PAIR, "s1", "s2");
+    soon(() -> assertThat(hasFloor("s1")).isTrue());
+    soon(() -> assertThat(nodes.get("s1").dataFolder().resolve("shares-link")).hasContent("0.36"));
+    nodes.remove("s2").close();
+    nodes.remove("s1").close();
+
+    start(machines, "s1");
+
+    soon(
+        () ->
+            assertThat(
+                    Json.MAPPER
+                        .valueToTree(statusOf("s1"))
+                        .findParent("has_floor")
+                        .get("share")
+                        .doubleValue())
+                .isBetween(0.63, 0.65));
+  }
+
+  @Test
   void aNodeThatWasDownAsksForTheFirstMap() throws IOException {
     runOn(LONE);
 

@@ -1,5 +1,7 @@
 package com.lumendome.edge.server;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.edge.site.lease.LinkLease;
 import com.lumendome.node.Background;
 import com.lumendome.node.Node;
@@ -12,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Carries {@link LinkLease#mayBeShared} over a restart, as a file in the data folder. */
+/**
+ * Carries {@link LinkLease#mayBeShared} and {@link LinkLease#largestFloorShare} over a restart, as
+ * a file in the data folder and its text.
+ */
 final class SharedLinkMark {
   private static final int LOOK_MS = 500;
   private static final Logger LOG = LoggerFactory.getLogger(SharedLinkMark.class);
@@ -20,6 +25,7 @@ final class SharedLinkMark {
   private final Node node;
   private final LinkLease link;
   private final Path mark;
+  private String noted = "";
 
   /** For a node that has not started yet. */
   SharedLinkMark(Node node, LinkLease link) {
@@ -28,6 +34,11 @@ final class SharedLinkMark {
     mark = node.dataFolder().resolve("shares-link");
     if (Files.exists(mark)) {
       link.presumeShared();
+      try {
+        link.presumeLargestFloorShare(Double.parseDouble(Files.readString(mark)));
+      } catch (IOException | NumberFormatException e) {
+        LOG.debug("{} names no floor, as under 0.6.0", mark, e);
+      }
     }
   }
 
@@ -41,11 +52,13 @@ final class SharedLinkMark {
   }
 
   private void update() {
+    String share = Double.toString(link.largestFloorShare());
     try {
       if (!link.mayBeShared()) {
         Files.deleteIfExists(mark);
-      } else if (Files.notExists(mark)) {
-        AtomicFiles.write(mark, new byte[0]);
+      } else if (!share.equals(noted) || Files.notExists(mark)) {
+        AtomicFiles.write(mark, share.getBytes(UTF_8));
+        noted = share;
       }
     } catch (IOException e) {
       LOG.debug("cannot keep {}", mark, e);

@@ -95,6 +95,19 @@ public final class LinkLease implements LinkSupply {
     return shared;
   }
 
+  /**
+   * The most of the link that a sibling can have as its floor, by all files since this machine last
+   * heard them all. Any thread may ask.
+   */
+  public double largestFloorShare() {
+    return siblings.largestShare();
+  }
+
+  /** Takes the {@link #largestFloorShare} of an earlier life, before the first tick. */
+  public void presumeLargestFloorShare(double share) {
+    siblings.presumeLargestShare(share);
+  }
+
   private List<String> silent() {
     List<String> silent = new ArrayList<>(terms.machines().without(self));
     silent.removeAll(siblings.heard().keySet());

@@ -2,6 +2,7 @@ package com.lumendome.edge.site.lease;
 
 import com.lumendome.edge.site.lease.SliceMessage.Report;
 import com.lumendome.edge.site.link.LinkBudget;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -12,13 +13,18 @@ final class Siblings {
   static final long SILENT_US = 300_000;
 
   /**
-   * @param offered the largest floor that this machine's former files have allowed since then
+   * @param offered the largest floor share that this machine's former files have allowed since then
    */
   private record Heard(Report report, long atUs, double offered) {}
 
   private final String self;
   private final Map<String, Heard> last = new TreeMap<>();
+  private final List<String> listedAtStart;
   private LinkTerms terms;
+
+  /** See {@link LinkLease#largestFloorShare}. Until it is known, a sibling may have any. */
+  private volatile double largestShare = 1;
+
   private long editedAtUs;
   private long tickedAtUs;
 
@@ -28,12 +34,13 @@ final class Siblings {
   Siblings(String self, LinkTerms terms, long nowUs) {
     this.self = self;
     this.terms = terms;
+    listedAtStart = terms.machines().without(self);
     tickedAtUs = nowUs;
   }
 
   void follow(LinkTerms edited) {
-    double usual = usualFloor();
-    last.replaceAll((_, it) -> new Heard(it.report, it.atUs, Math.max(it.offered, usual)));
+    double share = terms.floorShare();
+    last.replaceAll((_, it) -> new Heard(it.report, it.atUs, Math.max(it.offered, share)));
     editedAtUs =
         edited.link() == terms.link() && edited.floorShare() == terms.floorShare()
             ? editedAtUs
@@ -45,6 +52,21 @@ final class Siblings {
   void tick(long nowUs) {
     awakeUs += Math.min(nowUs - tickedAtUs, 2 * LinkBudget.TICK_US);
     tickedAtUs = nowUs;
+    Map<String, Report> heard = heard();
+    boolean hearsAll = heard.keySet().containsAll(terms.machines().without(self));
+    double largest = Math.max(hearsAll ? 0 : largestShare, terms.alone() ? 0 : terms.floorShare());
+    for (Report it : heard.values()) {
+      largest = Math.max(largest, Math.max(it.floorShare(), it.holding().floor() / it.link()));
+    }
+    largestShare = largest;
+  }
+
+  double largestShare() {
+    return largestShare;
+  }
+
+  void presumeLargestShare(double share) {
+    largestShare = share;
   }
 
   /** False for one that was overtaken, or that is from no machine of this site. */
@@ -138,7 +160,7 @@ final class Siblings {
         (id, it) ->
             floors.merge(
                 id,
-                Math.max(it.report.holding().floor(), it.offered),
+                Math.max(it.report.holding().floor(), it.offered * link()),
                 (hearsay, said) -> isSilent(it) ? Math.max(hearsay, said) : said));
     floors.put(self, own);
     double usual = usualFloor();
@@ -147,14 +169,15 @@ final class Siblings {
   }
 
   /**
-   * Raises the floor of each machine that has not been heard since this one started to an equal
-   * share. Its file may have any capacity, and none gives more.
+   * Raises the floor of each machine that has not been heard since this one started to the largest
+   * that it can have. Its file may have another capacity, but none gives more than an equal share.
    */
   Map<String, Double> withRoomForTheUnheard(Map<String, Double> floors) {
     Map<String, Double> raised = new TreeMap<>(floors);
     for (String id : terms.machines().without(self)) {
-      if (!last.containsKey(id)) {
-        raised.merge(id, link() / terms.machines().count(), Math::max);
+      if (!last.containsKey(id) && listedAtStart.contains(id)) {
+        raised.merge(
+            id, link() * Math.min(largestShare, 1.0 / terms.machines().count()), Math::max);
       }
     }
     return raised;

@@ -13,6 +13,8 @@ import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random faults, with clocks that are all 1% off. {@code -Dlease.seeds=N} plays more of them. */
 class LinkLeaseChaosTest {
@@ -33,14 +35,16 @@ class LinkLeaseChaosTest {
             });
   }
 
-  @Test
-  void slicesAndFloorsFitTheLinkWhateverCapacitiesTheMachinesHave() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slicesAndFloorsFitTheLinkWhateverCapacitiesTheMachinesHave(boolean keepsDisks) {
     LongStream.range(0, SEEDS)
         .parallel()
         .forEach(
             seed -> {
               LinkRig rig = new LinkRig(seed);
               LinkTerms file = firstMachines(rig.random.nextInt(2, 6), LINK);
+              rig.keepsDisks = keepsDisks;
               List<String> ids = file.machines().ids();
               play(rig, file, _ -> file("site", LINK, rig.random.nextInt(50, 400), ids));
               assertThat(rig.peak()).as("seed %d", seed).isLessThanOrEqualTo(LINK);

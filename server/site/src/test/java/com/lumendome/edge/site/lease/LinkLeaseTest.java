@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -336,6 +337,59 @@ class LinkLeaseTest {
     rig.crash("b");
     rig.run(3);
     assertSlice("a", 0.64, true);
+  }
+
+  @Test
+  void alsoByWhatItsDataFolderSays() {
+    start(file("site", LINK, 400, TWO.machines().ids()));
+    rig.cutOff("b", List.of("a", "r1", "r2", "r3"));
+    rig.edit(TWO, "a");
+    rig.run(2);
+
+    rig.keepsDisks = true;
+    rig.start("a", TWO);
+    rig.run(4);
+    assertSlice("b", 0.5, false);
+    assertSlice("a", 0.5, true);
+  }
+
+  @Test
+  @KnownBug(journal = "old-disk-forgets-large-floor", failsWith = "all slices")
+  void alsoOnADiskFromBeforeTheCapacityWasRaised() {
+    LinkRig own = new LinkRig(1);
+    own.start(file("site", LINK, 400, TWO.machines().ids()));
+    own.run(2);
+    own.cutOff("b", List.of("a", "r1", "r2", "r3"));
+
+    own.startOnOldDisk("a", TWO, TWO.floorShare());
+    own.run(4);
+    assertThat(own.peak()).as("all slices").isLessThanOrEqualTo(LINK);
+  }
+
+  @Test
+  void atTheUsualCapacityARestartBesideDeadMachinesCostsNothing() {
+    LinkTerms four = file("site", LINK, 100, List.of("a", "b", "c", "d"));
+    start(four);
+    List.of("b", "c", "d").forEach(rig::crash);
+
+    rig.keepsDisks = true;
+    rig.start("a", four);
+    rig.run(6);
+    assertSlice("a", 0.64, true);
+  }
+
+  @Test
+  void aLinkThatIsRaisedAndPutBackBesideADeadMachineCostsNothing() {
+    LinkTerms narrow = file("site", LINK / 4, 100, TWO.machines().ids());
+    start(narrow);
+    rig.crash("b");
+    rig.run(3);
+    rig.edit(TWO, "a");
+    rig.run(2);
+
+    rig.edit(narrow, "a");
+    rig.run(3);
+    assertSlice("a", 0.64 / 4, true);
   }
 
   @ParameterizedTest

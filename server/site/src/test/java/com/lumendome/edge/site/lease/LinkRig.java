@@ -35,6 +35,8 @@ final class LinkRig {
   double loss;
   double stragglers;
   double drift;
+  boolean keepsDisks;
+  private final Map<String, LinkLease> leases = new TreeMap<>();
 
   private final Map<String, Life> lives = new TreeMap<>();
   private final PriorityQueue<Event> events =
@@ -90,9 +92,19 @@ final class LinkRig {
   void start(String id, LinkTerms file) {
     Life life = new Life();
     life.lease = new LinkLease(id, random.nextLong(), file, MAP, peers(id), life.clockUs());
+    LinkLease earlier = leases.put(id, life.lease);
+    if (keepsDisks && earlier != null) {
+      life.lease.presumeLargestFloorShare(earlier.largestFloorShare());
+    }
     lives.put(id, life);
     // No process starts before the last tick of its predecessor has ended.
     in(id, life, 2 * TICK_US + random.nextLong(TICK_US), () -> tick(id, life));
+  }
+
+  /** With a data folder from when no floor was more than this share of the link. */
+  void startOnOldDisk(String id, LinkTerms file, double share) {
+    start(id, file);
+    lives.get(id).lease.presumeLargestFloorShare(share);
   }
 
   /** For a machine that has never run, and that a copied file has added. */
