@@ -8,8 +8,10 @@
 
 **Fix.** A show that takes fewer bytes than when it was warmed is not whole. If the headers deny that, the job reads and checks every tile, as a first warming does.
 
+**The first fix had a gap,** which an independent model tester of it found. If another file was missing too, or the check failed half way, a refill ran first, and noted the short size as the whole. Only a job that has read every tile now lowers that figure.
+
 **Rejected.** To check each extent's table against its length at every survey reads 92 KB for each, and the last tile's length is not in it.
 
-**Limit.** On a site of several machines, what a machine holds of its siblings' part can hide a short file. So can a refill of a missing file that ends first. No tile is ever served wrong, since each read is checked.
+**Limit.** On a site of several machines, what a machine holds of its siblings' part can hide a short file. No tile is ever served wrong, since each read is checked.
 
 **Test.** `WarmIT#alsoTheEndOfAFileThatAPowerCutHasLeftShort`.

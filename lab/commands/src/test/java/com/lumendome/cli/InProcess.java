@@ -23,8 +23,12 @@ final class InProcess {
 
   /** Writes {@code cluster.yaml} and the keys, for one site on free ports and very small tiles. */
   static void init(Path folder) throws IOException {
-    int port = LocalCluster.freePorts(LocalCluster.ports(1));
-    lumen(folder, 0, "init", "--port=" + port, "--sites=1", "--byte-scale=0.01");
+    init(folder, 1);
+  }
+
+  static void init(Path folder, int sites) throws IOException {
+    int port = LocalCluster.freePorts(LocalCluster.ports(sites));
+    lumen(folder, 0, "init", "--port=" + port, "--sites=" + sites, "--byte-scale=0.01");
   }
 
   /** Runs a whole node in this process. */

@@ -23,6 +23,7 @@ import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
+import com.lumendome.testing.KnownBug;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -47,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What `warm` and `unpublish` say of a site's disk, against what is on it. A second takes 0.2 MB.
@@ -172,15 +174,19 @@ class WarmIT {
     await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%") && segments(show) == 40);
   }
 
-  @Test
-  void alsoTheEndOfAFileThatAPowerCutHasLeftShort() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void alsoTheEndOfAFileThatAPowerCutHasLeftShort(boolean anotherIsGone) throws Exception {
     start(100, "");
-    String show = publish("encore", 10, 1);
+    String show = publish("encore", 40, 1);
     lumen(0, "warm", "encore");
     started.removeLast().close();
     Path extent = cached(show).resolve("0.sharp");
     long whole = Files.size(extent);
     Files.write(extent, Arrays.copyOf(Files.readAllBytes(extent), (int) whole / 2));
+    if (anotherIsGone) {
+      Files.delete(cached(show).resolve("1.sharp"));
+    }
 
     startSite();
 
@@ -375,6 +381,27 @@ class WarmIT {
     await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
   }
 
+  @Test
+  @KnownBug(journal = "warm-revives-cancelled-version", failsWith = "the cancelled version")
+  void aCancelByIdEndsOneOfThem() throws Exception {
+    start(100, "");
+    String earlier = publish("encore", 3, 1);
+    lumen(0, "ticket", "encore", "ann");
+    String newest = publish("encore", 3, 2);
+    Path last = folder.resolve("shows/" + newest + "/2/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    Files.createSymbolicLink(last, folder.resolve("later"));
+    CompletableFuture<String> warm =
+        CompletableFuture.supplyAsync(() -> lumen(0, "warm", "encore"), Thread::startVirtualThread);
+    await().atMost(WAIT).until(() -> segments(newest) == 2);
+
+    lumen(0, "warm", earlier, "--cancel");
+    Files.move(aside, folder.resolve("later"));
+
+    warm.get();
+    assertThat(segments(earlier)).as("the cancelled version").isZero();
+  }
+
   /** Past the first segment of each, they are 29 Mbit together. */
   @Test
   void theVersionsOfATitleShareItsRate() throws IOException {
@@ -488,6 +515,19 @@ class WarmIT {
     assertThat(segments(newest)).isEqualTo(10);
   }
 
+  /** The second site needs 31 s for the earlier version, and the first goes on meanwhile. */
+  @Test
+  void alsoIfTheOtherIsLostWhileASlowerSiteIsWaitedFor() throws IOException {
+    start(2, "cache_disk_mb: 5", "");
+    started.add(InProcess.start(file(), "s2", Role.EDGE));
+    publish("encore", 20, 1);
+    lumen(0, "ticket", "encore", "ann");
+    lumen(0, "warm", "encore", "s1");
+    publish("encore", 20, 2);
+
+    assertThat(lumen(3, "warm", "--replace", "--mbps=2", "encore")).contains("no room");
+  }
+
   @Test
   void aCatalogThatCannotBeHadForAWhileIsWaitedFor() throws IOException {
     start(100, "");
@@ -554,7 +594,12 @@ class WarmIT {
   }
 
   private void start(String siteSetting, String settings) throws IOException {
-    InProcess.init(folder);
+    start(1, siteSetting, settings);
+  }
+
+  /** Only the first site gets the setting, and is started. */
+  private void start(int sites, String siteSetting, String settings) throws IOException {
+    InProcess.init(folder, sites);
     Files.writeString(
         file(),
         settings

@@ -257,7 +257,25 @@ public final class WarmCommand implements Callable<Integer> {
                 "lumen: the control log has not confirmed the order, so a site that starts later may not follow it");
       }
     }
-    return met;
+    return met && (orders.size() < 2 || keepAll(client, sites, wanted));
+  }
+
+  /** A site may have gone on to the next version, and lost one, while another was waited for. */
+  private boolean keepAll(OperatorClient client, List<Member> sites, List<String> wanted) {
+    NodePoll.Question<Boolean> question =
+        site -> {
+          for (Held held : held(client, site)) {
+            if (wanted.contains(held.id) && held.hindrance != null && held.percent < 100) {
+              throw lostVersion(site, held.id);
+            }
+          }
+          return true;
+        };
+    return printFailures(NodePoll.ask(sites, question)) == 0;
+  }
+
+  private static IOException lostVersion(String site, String id) {
+    return new IOException(site + " has no room for all the versions, and lost part of " + id);
   }
 
   private void cancel(ControlClient log, OperatorClient client, List<Member> sites, String id) {
@@ -316,10 +334,7 @@ public final class WarmCommand implements Callable<Integer> {
                     .forEach(whole::remove);
                 Optional<String> pushedOut = wanted.stream().filter(whole::contains).findFirst();
                 if (pushedOut.isPresent()) {
-                  throw new IOException(
-                      site
-                          + " has no room for all the versions, and lost part of "
-                          + pushedOut.get());
+                  throw lostVersion(site, pushedOut.get());
                 }
                 return whole.stream()
                     .map(lost -> site + " no longer holds all of show " + lost + ".")

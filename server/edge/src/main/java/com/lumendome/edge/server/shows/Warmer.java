@@ -55,6 +55,7 @@ public final class Warmer {
       boolean isNamed,
       double mbps,
       int segments,
+      boolean readsAll,
       PlacementJob work,
       CompletableFuture<Optional<Answer.Failed>> noted) {
     boolean runs() {
@@ -315,15 +316,18 @@ public final class Warmer {
     double share = Math.max(1.0, own.segments()) / manifest.segments();
     // Only reading it all shows which tiles the files have lost.
     boolean isTorn = claim.wasFulfilled() && own.isWhole() && !claim.isWhole();
+    boolean readsAll = isTorn || kind == PlacementJob.Kind.ORDERED;
     CompletableFuture<Optional<Answer.Failed>> ended = new CompletableFuture<>();
     PlacementJob work =
         new PlacementJob(
             manifest.id(),
-            isTorn ? PlacementJob.Kind.ORDERED : kind,
+            readsAll ? PlacementJob.Kind.ORDERED : kind,
             claim.byMs(),
             mbps > 0 ? mbps * 1e6 / 8 * share : Double.POSITIVE_INFINITY,
             ended::complete);
-    Job job = new Job(order, isNamed, mbps, manifest.segments(), work, new CompletableFuture<>());
+    Job job =
+        new Job(
+            order, isNamed, mbps, manifest.segments(), readsAll, work, new CompletableFuture<>());
     ended.thenAcceptAsync(failure -> finish(job, manifest, failure), Thread::startVirtualThread);
     jobs.put(order.show(), job);
     cache.place(work);
@@ -333,8 +337,7 @@ public final class Warmer {
   /** Under the lock, so that no plan sees a job's end without what it has left. */
   private synchronized void finish(Job job, Manifest manifest, Optional<Answer.Failed> failure) {
     try {
-      failure.ifPresentOrElse(
-          it -> noteSetback(job, manifest, it), () -> noteWarm(job.order, manifest));
+      failure.ifPresentOrElse(it -> noteSetback(job, manifest, it), () -> noteWarm(job, manifest));
     } finally {
       job.noted.complete(failure);
     }
@@ -370,10 +373,13 @@ public final class Warmer {
     setbacks.note(job.order, failure, missingBytes, System.currentTimeMillis());
   }
 
-  private void noteWarm(WarmOrder order, Manifest manifest) {
+  private void noteWarm(Job job, Manifest manifest) {
+    WarmOrder order = job.order;
     long bytes = cache.showBytesOnDisk(List.of()).join().getOrDefault(manifest.id(), 0L);
     Warmed before = warmed.find(order.show()).orElse(null);
-    warmed.add(Warmed.after(before, order, manifest.title(), bytes, Instant.now()));
+    // A refill has believed the files' headers, so it cannot show that fewer bytes are enough.
+    long whole = job.readsAll || before == null ? bytes : Math.max(bytes, before.bytes());
+    warmed.add(Warmed.after(before, order, manifest.title(), whole, Instant.now()));
     LOG.info("warmed show {}", order.show());
   }
 
