@@ -109,3 +109,13 @@ Another model that wrote none of the changes read them, and ran nothing.
 | `LostTicketStoriesTest` notes an origin's return to 0.6.0 before the sale | **Weaker,** as the product is for 3 s. It no longer notes an unsure start, which is stricter |
 | `LinkLeaseTest`'s silent machine moved to `WaitingViewersTest` | Slightly weaker, and later **restored** as `SiblingsViewersTest#aSilentMachinesBaseLayersTakeRoomOnlyBeyondItsFloor` |
 | `DashboardNetworkIT`, `RunIT`, `SteeringStoriesTest`, `SecondFaultTest`, `InProcessCluster.soon`, the campaign's search of disks, and the rest | As strict, or stricter |
+
+## From 7a763a88 on
+
+Two other models that wrote none of the changes read them.
+
+| Change | Verdict |
+|---|---|
+| `DashboardNetworkIT` lets fewer be taken in than were lost, by as many as were [away from home](bugs/dashboard-total-counts-mover-twice.md) at the lost site | The old form was wrong. The new one is the same where nobody is away, and catches a count that is too high. It is **weaker** otherwise: the record cannot tell a viewer who goes home at the cut from one who flees there |
+| `AccessTest` [waits for the site's link](bugs/access-test-comes-before-the-link.md) | The old form raced, and the assertions are as strict. The manual had left that wait out, and now states it |
+| `OverbookedLinkTest`, `ControlLogIT` and `RestoredFoldersTest` | As strict, or stricter |

@@ -151,6 +151,7 @@ class DashboardNetworkIT {
       }
     }
     assertThat(shown).as("the viewers of s2").isBetween(throughout, atTimes);
+    assertThat(homes.values()).as("where players began").contains("s2");
     assertThat(takenIn).as("taken in").isPositive().isBetween(shown - visitors, shown);
   }
 
