@@ -112,3 +112,20 @@ The same was repeated with 6fe38c1a, on a quiet host. Every promise held, but on
 | 0.6.1 | 36.23 | 2.19 | 2,624 | 7 | 85 | 119 |
 | 0.6.0 | 36.24 | 1.95 | 1,661 | 7 | 83 | 110 |
 | 0.6.1 | 36.24 | 2.19 | 2,612 | 7 | 96 | 111 |
+
+Twice more, in the same way. The checker passed every run, but each version had one regrant over the brief's 100 ms, which was not traced.
+
+| Version | `worst5_db` | Edge's cores | Edge's MB | Slowest clearing, ms | Slowest regrant, ms | Median until ready to play, ms |
+|---|---|---|---|---|---|---|
+| 0.6.0 | 36.23 | 2.26 | 1,590 | 20 | 133 | 114 |
+| 7a763a88 | 36.25 | 2.24 | 2,618 | 10 | 75 | 112 |
+| 0.6.0 | 36.20 | 2.08 | 1,909 | 10 | 75 | 115 |
+| 7a763a88 | 36.24 | 2.24 | 2,619 | 5 | 97 | 109 |
+| 0.6.0 | 36.22 | 2.31 | 1,565 | 8 | 89 | 118 |
+| 7a763a88 | 36.25 | 2.21 | 2,627 | 12 | 113 | 111 |
+| 0.6.0 | 36.23 | 2.16 | 1,647 | 44 | 80 | 114 |
+| 5e575952 | 36.24 | 2.24 | 2,611 | 8 | 140 | 112 |
+| 0.6.0 | 36.24 | 2.31 | 1,786 | 18 | 85 | 114 |
+| 5e575952 | 36.24 | 2.16 | 2,624 | 16 | 83 | 110 |
+| 0.6.0 | 36.24 | 1.99 | 1,655 | 10 | 91 | 108 |
+| 5e575952 | 36.24 | 2.45 | 2,617 | 7 | 93 | 121 |
