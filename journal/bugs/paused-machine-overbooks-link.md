@@ -8,7 +8,7 @@
 
 **Fix.** For a machine that it has not heard since its own start, a keeper sets aside the largest floor that its data folder notes. Without a note it takes an equal share of the link, which is the most that any capacity gives. It does not report that guess to the others, which would hand it back for ever. The same mistake [in the other direction](raised-floor-overbooks-link.md) had a fix of its own.
 
-**The first fix always took the equal share.** An independent model tester of it restarted one of four machines beside three dead ones, with no edit at all. It had 25% of the link instead of 64%, and all its viewers stalled. The note had been passed over, since a machine that was stopped has missed edits. But no floor rises beside a silent machine, so it has missed none that matter.
+**The first fix always took the equal share.** An independent model tester of it restarted one of four machines beside three dead ones, with no edit at all. It had 25% of the link instead of 64%, and all its viewers stalled. The note had been passed over, since a machine that was stopped has missed edits. The second fix assumed that no floor rises beside a silent machine, which is [not so for a new sibling's](absent-machine-misses-new-floor.md).
 
 **Not chosen.** To set an equal share aside for every silent machine: each crash would cost that. To make `map apply` refuse the edit: a machine can fall silent just after the check.
 
