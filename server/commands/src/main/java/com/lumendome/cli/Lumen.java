@@ -24,6 +24,7 @@ import com.lumendome.cli.shows.ShowsCommand;
 import com.lumendome.cli.shows.UnpublishCommand;
 import com.lumendome.cli.shows.WarmCommand;
 import com.lumendome.cli.traces.TracesCommand;
+import com.lumendome.cli.upgrade.UpgradeCommand;
 import com.lumendome.cli.viewings.ViewingsCommand;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
@@ -66,6 +67,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       WarmCommand.class,
       DrainCommand.class,
       RestartCommand.class,
+      UpgradeCommand.class,
       ControlCommand.class,
       KeysCommand.class,
       OriginCommand.class,

@@ -52,7 +52,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 public final class Node implements AutoCloseable {
-  public static final String VERSION = "0.6.1";
+  public static final String VERSION = "0.7.0";
 
   /** How often it looks at the cluster file and the keys. */
   public static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);

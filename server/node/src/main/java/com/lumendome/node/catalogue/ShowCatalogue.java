@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShowCatalogue implements ControlPart {
   public static final PartKind<ShowCatalogue> KIND =
-      new PartKind<>("catalogue", ShowCatalogue::new);
+      new PartKind<>("catalogue", _ -> new ShowCatalogue());
 
   /** Serials from before the log were wall clocks in milliseconds, and are all below this. */
   private static final long OLD_SERIALS_END = 1L << 50;

@@ -12,9 +12,11 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +71,24 @@ public final class ControlClient implements Proposer, AutoCloseable {
   /** The index of a linearizable read. It fails like {@link ControlLog#read}. */
   public CompletableFuture<Long> readIndex() {
     return host.submit(caller::read).thenApply(LogPosition::index);
+  }
+
+  /**
+   * A copy of the format and of these parts, with every change that was committed before the call.
+   * It blocks, and throws {@link LogUnavailableException} if the log is out of reach.
+   */
+  public ControlView view(PartKind<?>... parts) {
+    List<String> names = Stream.of(parts).map(PartKind::name).toList();
+    try {
+      return new ControlState(List.of(parts), host.submit(() -> caller.view(names)).join());
+    } catch (CompletionException e) {
+      throw new LogUnavailableException(Causes.describe(e));
+    }
+  }
+
+  /** As {@link ControlView#requirePastGate}, for a command that has changed nothing yet. */
+  public void requirePastGate(String what) {
+    view().requirePastGate(what);
   }
 
   /**

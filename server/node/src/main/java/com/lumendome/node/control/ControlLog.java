@@ -7,16 +7,7 @@ import java.util.concurrent.CompletableFuture;
  * and nothing blocks. Futures complete, and listeners run, on the log's thread, so what they start
  * must not block.
  */
-public interface ControlLog extends Proposer {
-  /** Ask each time: a snapshot replaces the object. It holds every change up to {@link #index}. */
-  <P extends ControlPart> P part(PartKind<P> kind);
-
-  /** Of the last change in this copy. It never falls. */
-  long index();
-
-  /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
-  String clusterId();
-
+public interface ControlLog extends ControlView, Proposer {
   /**
    * Whether this copy may be acted on. It is false from the start until the copy has all that was
    * committed by then or, if the log is out of reach, all that a caught-up origin or site has. It

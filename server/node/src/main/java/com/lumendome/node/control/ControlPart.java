@@ -7,6 +7,10 @@ import java.io.IOException;
 /**
  * One named part of the replicated state. Every node must compute the same from the same changes,
  * so a part reads no clock, file or setting. One thread changes it while any thread reads it.
+ *
+ * <p>Its {@link PartKind} hands it a {@link ControlView} of the state that it belongs to, by which
+ * it reads the other parts and the format. Before the gate it must apply, save and load exactly as
+ * release 0.6.1 does.
  */
 public interface ControlPart {
   /**
@@ -16,6 +20,13 @@ public interface ControlPart {
    * @param index rises with every change of any part, with gaps, and stays below 2^53
    */
   byte[] apply(long index, byte[] change);
+
+  /**
+   * Converts this part, at the gate's entry, and must not throw. The parts are converted in the
+   * order of {@link ControlParts}, and the view is past the gate only after the last. A log that
+   * begins in the present format never calls it.
+   */
+  default void convert(long index) {}
 
   void save(DataOutput out) throws IOException;
 

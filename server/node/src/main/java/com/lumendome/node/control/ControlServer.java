@@ -15,6 +15,7 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.files.Boot;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.NewClusterMark;
@@ -32,6 +33,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the control log on a node's sockets and disk, and reports on it. */
 public final class ControlServer extends ThreadHost {
@@ -51,6 +53,7 @@ public final class ControlServer extends ThreadHost {
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
   private boolean sawCommit;
+  private volatile @Nullable ControlView copy;
 
   private ControlServer(Node node) {
     super(node::cluster);
@@ -129,6 +132,7 @@ public final class ControlServer extends ThreadHost {
 
   /** Even a {@code probe} that does nothing waits for the writes before it, and so shows a hang. */
   private ControlLog run(LogReplica replica, DiskWork probe) {
+    copy = replica;
     LogWatch watch =
         new LogWatch(
             node,
@@ -187,6 +191,18 @@ public final class ControlServer extends ThreadHost {
     }
   }
 
+  /** An older program would skip the entries that it cannot read, and act on what is left. */
+  private void refuseOlderFormat(Request request) {
+    ControlView state = copy;
+    if (state != null
+        && !state.clusterId().isEmpty()
+        && state.isPastGate()
+        && request.query("format").isEmpty()) {
+      throw new HttpError(
+          409, "the cluster has been upgraded, and this program must be release 0.7.0 or later");
+    }
+  }
+
   @Override
   public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
     node.routes()
@@ -194,6 +210,9 @@ public final class ControlServer extends ThreadHost {
             call.path(),
             call.access(),
             request -> {
+              if (!call.equals(LogCall.STANDING) && !call.equals(LogCall.REBUILD)) {
+                refuseOlderFormat(request);
+              }
               Q question = Json.read(request.body(), call.question());
               int bytes = REQUEST_BYTES + request.body().length;
               if (!room.tryAcquire(bytes)) {

@@ -5,14 +5,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A control log of one copy, which commits at once: for tests and simulations of its users. */
 public final class MemoryLog implements ControlLog {
   private static final String OUT_OF_REACH = "the control log is out of reach";
 
-  private final Map<PartKind<?>, ControlPart> parts = new ConcurrentHashMap<>();
+  private final PartSet parts = new PartSet(ControlParts.all(), this);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<Long, Outcome> answered = new HashMap<>();
   private final String clusterId;
@@ -26,6 +25,12 @@ public final class MemoryLog implements ControlLog {
 
   public MemoryLog(String clusterId) {
     this.clusterId = clusterId;
+  }
+
+  /** Makes this empty log one that release 0.6.1 began. {@link FormatGate#pass} converts it. */
+  public MemoryLog beforeGate() {
+    parts.beginBeforeGate();
+    return this;
   }
 
   /** While it is not, proposals and reads fail. */
@@ -44,7 +49,7 @@ public final class MemoryLog implements ControlLog {
       return CompletableFuture.completedFuture(new Outcome.NotCommitted(OUT_OF_REACH));
     }
     try {
-      byte[] result = part(kind).apply(index + 1, change);
+      byte[] result = parts.apply(index + 1, kind.name(), change);
       index = index + 1;
       Outcome outcome = new Outcome.Committed(index, result);
       listeners.forEach(Runnable::run);
@@ -64,9 +69,8 @@ public final class MemoryLog implements ControlLog {
   }
 
   @Override
-  @SuppressWarnings("unchecked") // Each kind made its own part.
   public <P extends ControlPart> P part(PartKind<P> kind) {
-    return (P) parts.computeIfAbsent(kind, _ -> kind.empty().get());
+    return parts.part(kind);
   }
 
   @Override

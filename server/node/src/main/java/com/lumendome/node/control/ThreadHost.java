@@ -56,7 +56,7 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
   public <Q, A> CompletableFuture<A> ask(
       String node, LogCall<Q, A> call, Q question, int timeoutMs) {
     return onThread(
-        post(node, call.path(), Json.write(question), timeoutMs),
+        post(node, call.path() + "?format=" + FormatGate.FORMAT, Json.write(question), timeoutMs),
         bytes -> Json.read(bytes, call.answer()));
   }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * trust no new machine before the old ones have made room for it.
  */
 public final class MapState implements ControlPart {
-  public static final PartKind<MapState> KIND = new PartKind<>("map", MapState::new);
+  public static final PartKind<MapState> KIND = new PartKind<>("map", _ -> new MapState());
 
   /** With no map, it confirms that version. */
   record Change(int version, @Nullable String packed, List<String> firstFor) {}

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlacementState implements ControlPart {
   public static final PartKind<PlacementState> KIND =
-      new PartKind<>("placement", PlacementState::new);
+      new PartKind<>("placement", _ -> new PlacementState());
 
   static final int MAX_ORDERS = 1_000;
 

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * times. It can only be cancelled, which ends them.
  */
 public final class Showings implements ControlPart {
-  public static final PartKind<Showings> KIND = new PartKind<>("showings", Showings::new);
+  public static final PartKind<Showings> KIND = new PartKind<>("showings", _ -> new Showings());
 
   /** At this many, a new one takes the place of the earliest if that is over, or is refused. */
   static final int MAX = 50_000;

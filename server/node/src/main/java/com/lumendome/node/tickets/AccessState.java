@@ -37,7 +37,7 @@ import org.slf4j.LoggerFactory;
  * read it.
  */
 public final class AccessState implements ControlPart, Ancestry.Keeper {
-  public static final PartKind<AccessState> KIND = new PartKind<>("access", AccessState::new);
+  public static final PartKind<AccessState> KIND = new PartKind<>("access", _ -> new AccessState());
 
   /** What fits in 50 MB of every node's memory. */
   static final int MAX_REVOCATIONS = 1_500_000;

@@ -14,7 +14,7 @@ import java.util.List;
  * of the change.
  */
 public final class Tally implements ControlPart {
-  public static final PartKind<Tally> KIND = new PartKind<>("tally", Tally::new);
+  public static final PartKind<Tally> KIND = new PartKind<>("tally", _ -> new Tally());
 
   public final List<Long> numbers = Collections.synchronizedList(new ArrayList<>());
 

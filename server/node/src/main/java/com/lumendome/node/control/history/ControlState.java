@@ -5,8 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
+import com.lumendome.node.control.PartSet;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -21,11 +24,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedSet;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The parts, and what makes a repeated proposal harmless. One thread changes it. */
-public final class ControlState {
+public final class ControlState implements ControlView {
   /** Many more than can be committed while one proposer keeps trying. */
   public static final int REMEMBERED = 8_192;
 
@@ -51,7 +54,7 @@ public final class ControlState {
     }
   }
 
-  private final Map<String, ControlPart> parts = new TreeMap<>();
+  private final PartSet parts;
   private final LinkedHashMap<Long, Applied> recent = new LinkedHashMap<>();
   private final Ancestry ancestry;
   private final SequencedSet<Long> withLongResults = new LinkedHashSet<>();
@@ -65,7 +68,7 @@ public final class ControlState {
   private volatile LogPosition at;
 
   public ControlState(List<PartKind<?>> kinds, LogSnapshot snapshot) {
-    kinds.forEach(kind -> parts.put(kind.name(), kind.empty().get()));
+    parts = new PartSet(kinds, this);
     at = snapshot.at();
     members = snapshot.members();
     if (snapshot.bytes().length > 0) {
@@ -76,7 +79,8 @@ public final class ControlState {
       }
     }
     ancestry =
-        parts.values().stream()
+        parts
+            .all()
             .filter(Ancestry.Keeper.class::isInstance)
             .map(part -> ((Ancestry.Keeper) part).ancestry())
             .findAny()
@@ -113,9 +117,19 @@ public final class ControlState {
     at = new LogPosition(at.cluster(), at.term(), first, epoch);
   }
 
-  @SuppressWarnings("unchecked") // Each kind made its own part.
+  @Override
   public <P extends ControlPart> P part(PartKind<P> kind) {
-    return (P) Objects.requireNonNull(parts.get(kind.name()), kind.name());
+    return parts.part(kind);
+  }
+
+  @Override
+  public long index() {
+    return at.index();
+  }
+
+  @Override
+  public String clusterId() {
+    return at.cluster();
   }
 
   public Applied apply(LoggedChange entry) {
@@ -123,6 +137,9 @@ public final class ControlState {
     Applied applied = new Applied(0, false, new byte[0]);
     if (change.beginsTerm()) {
       members = List.of(new String(change.bytes(), UTF_8).split(","));
+      if (at.cluster().isEmpty() && change.after() < FormatGate.FORMAT) {
+        parts.beginBeforeGate();
+      }
     } else if (recent.containsKey(change.id())) {
       applied = recent.get(change.id());
     } else if (change.after() >= forgottenUpTo) {
@@ -162,42 +179,51 @@ public final class ControlState {
     }
   }
 
-  /** Whether this state should become the snapshot of its history. */
+  /**
+   * Whether this state should become the snapshot of its history. The gate makes it so, since the
+   * last release would skip that entry, but refuses to start on a snapshot from after it.
+   */
   public boolean isDueToBeSaved(LogHistory history) {
     LogPosition saved = history.snapshot().at();
     return history.isDueForCompaction(at.index())
+        || saved.index() < part(FormatGate.KIND).passedAt()
         || (saved.equals(overweight) && at.index() > saved.index());
   }
 
   /** A change that a part cannot read fails alike on every node, and must not stop them all. */
   private Applied applyToPart(long index, LogChange change) {
     try {
-      ControlPart part = parts.get(change.part());
-      if (part == null) {
+      if (!parts.has(change.part())) {
         throw new BadInputException(change.whyRefused());
       }
-      return new Applied(index, false, part.apply(index, change.bytes()));
+      return new Applied(index, false, parts.apply(index, change.part(), change.bytes()));
     } catch (RuntimeException e) {
       return new Applied(index, true, Causes.describe(e).getBytes(UTF_8));
     }
   }
 
   public LogSnapshot snapshot() {
+    return snapshot(recent, _ -> true);
+  }
+
+  /** A snapshot of these parts alone, for a command to read. */
+  public LogSnapshot excerpt(List<String> names) {
+    return snapshot(Map.of(), names::contains);
+  }
+
+  private LogSnapshot snapshot(Map<Long, Applied> results, Predicate<String> wanted) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(bytes))) {
       out.writeLong(forgottenUpTo);
-      out.writeInt(recent.size());
-      for (Map.Entry<Long, Applied> each : recent.entrySet()) {
+      out.writeInt(results.size());
+      for (Map.Entry<Long, Applied> each : results.entrySet()) {
         out.writeLong(each.getKey());
         out.writeLong(each.getValue().index());
         out.writeBoolean(each.getValue().refused());
         out.writeInt(each.getValue().result().length);
         out.write(each.getValue().result());
       }
-      for (Map.Entry<String, ControlPart> each : parts.entrySet()) {
-        out.writeUTF(each.getKey());
-        each.getValue().save(out);
-      }
+      parts.save(out, wanted);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -213,13 +239,6 @@ public final class ControlState {
         overweight = at;
       }
     }
-    while (in.available() > 0) {
-      String name = in.readUTF();
-      ControlPart part = parts.get(name);
-      if (part == null) {
-        throw new IOException("its part '" + name + "' is from a later release");
-      }
-      part.load(in);
-    }
+    parts.load(in);
   }
 }

@@ -91,6 +91,7 @@ public final class LogMember extends LogReplica {
     host.serve(LogCall.STANDING, _ -> completedFuture(standing()));
     host.serve(LogCall.RAFT, letter -> completedFuture(receive(letter)));
     host.serve(LogCall.READ, this::serveRead);
+    host.serve(LogCall.VIEW, asked -> read().thenApply(_ -> state.excerpt(asked.parts())));
     host.serve(LogCall.PROPOSE, this::serveProposal);
     rebuild = new LogRebuild(this, host);
     host.serve(LogCall.REBUILD, rebuild::forOperator);

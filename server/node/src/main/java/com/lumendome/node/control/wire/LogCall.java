@@ -3,8 +3,10 @@ package com.lumendome.node.control.wire;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.history.LogSnapshot;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.Json;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A question that nodes answer at {@code POST /v1/control/NAME}, in JSON, and who may ask it. */
@@ -30,6 +32,13 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
     }
   }
 
+  /** Asks for these parts of the state, as they are after a linearizable read. */
+  public record View(List<String> parts) {
+    public View {
+      Json.requirePresent(parts);
+    }
+  }
+
   public record Piece(long snapshotIndex, int offset) {}
 
   public record Rebuild(@Nullable String from, boolean skipSilent) {}
@@ -51,6 +60,8 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
       new LogCall<>("propose", Access.NODE_OR_OPERATOR, Propose.class, ControlState.Applied.class);
   public static final LogCall<Feed, FeedPage> FEED =
       new LogCall<>("feed", Access.NODE, Feed.class, FeedPage.class);
+  public static final LogCall<View, LogSnapshot> VIEW =
+      new LogCall<>("view", Access.NODE_OR_OPERATOR, View.class, LogSnapshot.class);
   public static final LogCall<Piece, byte[]> PIECE =
       new LogCall<>("piece", Access.NODE, Piece.class, byte[].class);
   public static final LogCall<Boolean, LogStanding> STANDING =

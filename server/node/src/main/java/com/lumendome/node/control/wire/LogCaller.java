@@ -11,6 +11,7 @@ import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.history.LogSnapshot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,6 +60,13 @@ public final class LogCaller {
           askAround(LogCall.READ, new LogCall.Read(1), readMs, shared);
         });
     return shared;
+  }
+
+  /** These parts as a member has them after a linearizable read, for a caller with no copy. */
+  public CompletableFuture<LogSnapshot> view(List<String> parts) {
+    CompletableFuture<LogSnapshot> answer = new CompletableFuture<>();
+    askAround(LogCall.VIEW, new LogCall.View(parts), readMs, answer);
+    return answer;
   }
 
   /**

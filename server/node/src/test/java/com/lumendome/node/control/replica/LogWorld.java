@@ -234,7 +234,7 @@ final class LogWorld {
     }
     for (int i = 1; i <= 28_000; i++) {
       CompletableFuture<Outcome> refused =
-          log("o1").propose(new PartKind<>("none", Tally::new), new byte[0]);
+          log("o1").propose(new PartKind<>("none", _ -> new Tally()), new byte[0]);
       if (i % 500 == 0) {
         finish(refused);
       }

@@ -1,0 +1,60 @@
+package com.lumendome.cli.upgrade;
+
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.http.OperatorClient;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One run of {@code lumen upgrade finish}, and what its steps work with.
+ *
+ * @param stopped the nodes that the operator says are not running
+ * @param out takes a line for the operator
+ */
+public record UpgradeRun(
+    ClusterFile cluster,
+    ControlClient log,
+    OperatorClient nodes,
+    Set<String> stopped,
+    Consumer<String> out) {
+  private static List<UpgradeStep> steps() {
+    return List.of(
+        // In the order in which they run.
+        new ReleaseCheck());
+  }
+
+  /** Every node that is not named as stopped. */
+  List<Member> running() {
+    return cluster.members().stream().filter(node -> !stopped.contains(node.id())).toList();
+  }
+
+  void say(String line) {
+    out.accept(line);
+  }
+
+  /** Throws unless the upgrade can be finished, and changes nothing. */
+  void dryRun() throws IOException {
+    check(steps());
+  }
+
+  public void finish() throws IOException {
+    List<UpgradeStep> steps = steps();
+    check(steps);
+    FormatGate.pass(log).join().orThrow();
+    for (UpgradeStep step : steps) {
+      step.carryOver(this);
+    }
+    FormatGate.finish(log).join().orThrow();
+  }
+
+  private void check(List<UpgradeStep> steps) throws IOException {
+    for (UpgradeStep step : steps) {
+      step.check(this);
+    }
+  }
+}
