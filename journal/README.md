@@ -123,3 +123,4 @@ the fix, what was tried in vain, and its test.
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
+| [A steady clock](steady-clock.md) | Three registrars' wall clocks set an origin's time, which then runs on the monotonic clock |

@@ -6,10 +6,10 @@
 
 **Cause.** A site takes an origin's time for that of the middle of the exchange. The first exchange also spans the handshakes of TCP and TLS, which all come before the reading.
 
-**Fix.** A partner's first answer is not taken, and it is asked again at once.
+**Fix.** A partner's first answer was not taken. [One rule](starved-site-tells-start-early.md) now covers every slow exchange.
 
 **The same mistake elsewhere.** A site that restarted on its own folder took its saved reading for exact, though that is the earliest possible time and up to a second old. It now counts with that doubt.
 
 **Cost.** One more round trip at a site's start.
 
-**Test.** `ClockExchangeTest.aStartingSiteDoesNotGoByItsFirstExchange`.
+**Test.** `ClockExchangeTest.aSlowFirstRequestDoesNotPutAStartingSiteAhead`.

@@ -49,7 +49,7 @@ public class TicketBenchmark {
     new Sales(Map.of(issuer.keyId(), new KeyUse("0".repeat(64), 0)), 0).proposeTo(log).join();
     Tickets tickets = new Tickets(keys, InstantSource.system());
     Folders.delete(AtomicFiles.folderOf(keys.folder()));
-    judge = new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.empty());
+    judge = new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.of(tickets.now()));
     admitted = judge.admit(issuer.issue("ann", Digest.ZERO, Duration.ofHours(1)));
     pass = judge.pass(admitted).orElseThrow();
   }

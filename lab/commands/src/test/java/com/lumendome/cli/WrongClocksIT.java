@@ -14,6 +14,7 @@ import com.lumendome.player.headset.Viewing;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Revocations among processes whose wall clocks disagree. */
+/** Tickets and showings among processes whose wall clocks disagree. */
 @Timeout(180)
 class WrongClocksIT {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
@@ -38,13 +39,9 @@ class WrongClocksIT {
   /** By their dates, the first sale comes after the revocation, and the second before it. */
   @Test
   void aRevocationEndsTheTicketsSoldBeforeItWhateverTheirDates() throws Exception {
-    assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
-    int port = LocalCluster.freePorts(LocalCluster.ports(1));
-    Launched.lumen(folder, "init", folder, "--port", port, "--sites", 1, "--byte-scale", "0.005")
-        .exitsWith(0);
-    start("registrar1", 10);
-    start("registrar2", 10);
-    Process fastOrigin = start("origin1", 20);
+    init();
+    List<Process> fast =
+        List.of(start("origin1", 20), start("registrar1", 20), start("registrar2", 20));
     start("s1", 5);
     awaitReady("origin1");
     awaitReady("s1");
@@ -56,8 +53,12 @@ class WrongClocksIT {
       InProcess.lumen(file(), 0, "revoke", "--viewer", "ann");
       assertThat(AccessIT.failure(player)).hasMessageContaining("revoked");
     }
-    fastOrigin.getOutputStream().close();
-    fastOrigin.waitFor();
+    for (Process node : fast) {
+      node.getOutputStream().close();
+      node.waitFor();
+    }
+    start("registrar1", 0);
+    start("registrar2", 10);
     start("origin2", 0);
     awaitReady("origin2");
     String after = InProcess.lumen(file(), 0, "ticket", "encore", "ann");
@@ -69,6 +70,33 @@ class WrongClocksIT {
     try (HeadsetPlayer player = open(after)) {
       AccessIT.awaitPicture(player);
     }
+  }
+
+  @Test
+  void anOriginWhoseClockIsWrongSchedulesAndSellsByTheRegistrarsTime() throws Exception {
+    init();
+    start("registrar1", 0);
+    start("registrar2", 0);
+    start("origin1", 20);
+    start("s1", 5);
+    awaitReady("origin1");
+    awaitReady("s1");
+    InProcess.lumen(file(), 0, "publish", "encore", "--seconds", "300");
+    String at = Instant.now().minusSeconds(100).toString();
+    InProcess.lumen(file(), 0, "showing schedule", "encore", "--name", "gala", "--at", at);
+
+    String ticket = InProcess.lumen(file(), 0, "ticket", "encore", "ann", "--showing", "gala");
+    try (HeadsetPlayer player = open(ticket)) {
+      AccessIT.awaitPicture(player);
+      assertThat(player.frame().orElseThrow().segment()).isBetween(100, 200);
+    }
+  }
+
+  private void init() throws Exception {
+    assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
+    int port = LocalCluster.freePorts(LocalCluster.ports(1));
+    Launched.lumen(folder, "init", folder, "--port", port, "--sites", 1, "--byte-scale", "0.005")
+        .exitsWith(0);
   }
 
   private Process start(String id, int minutesFast) {

@@ -119,7 +119,7 @@ public final class ShowingOffice {
                   () -> new HttpError(409, "it was scheduled, and has been cancelled since")));
     }
     long index =
-        decided(Showings.schedule(proposerFor(id), showing, Instant.now())).orThrow().index();
+        decided(Showings.schedule(proposerFor(id), showing, access.now())).orThrow().index();
     return Response.json(asScheduled(showing, index));
   }
 
@@ -151,7 +151,7 @@ public final class ShowingOffice {
         shows
             .apply(plan.show)
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
-    Instant now = Instant.now();
+    Instant now = access.now();
     Instant start =
         plan.inS != null ? now.plusSeconds(plan.inS) : Objects.requireNonNull(plan.starts);
     if (start.isBefore(now.minusSeconds(show.seconds()))) {

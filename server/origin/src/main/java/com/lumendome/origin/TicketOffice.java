@@ -204,7 +204,7 @@ public final class TicketOffice {
           "a showing has its own show, and its tickets open with its lobby");
     }
     String clock = showing.map(Showing::clock).orElse(node.id());
-    Instant now = showing.map(access::timeOf).orElseGet(Instant::now);
+    Instant now = showing.map(access::timeOf).orElseGet(access::now);
     Instant opens =
         showing
             .map(it -> it.start().minusSeconds(it.lobbyS()))

@@ -6,6 +6,7 @@ import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.tickets.AccessUpkeep;
+import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.seats.Registrar.Status;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -51,6 +52,8 @@ public final class RegistrarServer {
               PublicShowings.serveAtMember(node, log);
             },
             () -> MapFeed.followOthers(node));
+
+    NodeAccess.tellWallClock(node);
 
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();

@@ -10,7 +10,7 @@ import java.util.regex.Pattern;
  *
  * @param show its id
  * @param startMs when its first picture is shown, since 1970
- * @param clock the origin on whose wall clock that is, so that no two clocks need agree
+ * @param clock the origin in whose time that is, so that no two clocks need agree
  * @param lobbyS for how long before the start viewers are let in
  * @param unlisted whether it is private: known only to those who are told its name
  */

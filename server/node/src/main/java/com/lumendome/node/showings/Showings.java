@@ -22,6 +22,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,11 @@ public final class Showings implements ControlPart {
   /** Those that are not private, the earliest first. Sites fetch their shows beforehand. */
   public List<Showing> toPlace() {
     return List.copyOf(listed);
+  }
+
+  /** Those that have started by then, private ones too. */
+  public Stream<Showing> begunBy(Instant now) {
+    return byName.values().stream().filter(it -> !it.start().isAfter(now));
   }
 
   /** For a proposer to check, since a stored change must do what it did. */

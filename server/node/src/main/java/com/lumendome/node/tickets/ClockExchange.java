@@ -23,10 +23,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the {@link OriginClocks} of an origin or a site. It asks the origins, and a site asks its
- * neighbors too while one of those is silent. The clocks stay out of the control log, since a
+ * neighbors too while one of those is silent. It asks the first registrars for their wall clocks to
+ * set an origin's {@link SteadyClock}, and while a site has heard no origin. The clocks stay out of the control log, since a
  * reading is worth something only as it arrives. Any thread may use it.
  */
 final class ClockExchange implements AutoCloseable {
@@ -45,12 +45,6 @@ final class ClockExchange implements AutoCloseable {
 
   /** The times in a slower answer may be as old as a pause of this node was long. */
   private static final int PROMPT_MS = 1_500;
-
-  /** The middle of so quick an exchange is off by half of a showing's 100 ms at most. */
-  private static final int QUICK_MS = 100;
-
-  /** Round trips that differ by no more are taken for the network's own. */
-  private static final int ALIKE_MS = 20;
 
   /** The file is written anew only once it is this far off. */
   private static final long SAVED_ERROR_MS = 1_000;
@@ -83,18 +77,19 @@ final class ClockExchange implements AutoCloseable {
   private final Node node;
   private final LongSupplier logIndex;
   private final OriginReleases releases;
+  private final Predicate<Instant> aShowingPlaysAt;
   private final OriginClocks clocks = new OriginClocks();
+  private final OriginClocks registrars = new OriginClocks();
+  private final SteadyClock own = new SteadyClock();
   private final CompletableFuture<Void> firstRound = new CompletableFuture<>();
 
   /** Not a virtual one, since a disk may hang. */
   private final Thread asker = Thread.ofPlatform().name("clocks").daemon().unstarted(this::run);
 
-  /** The partners that have answered before. */
-  private final Set<String> met = ConcurrentHashMap.newKeySet();
-
   private Map<String, Long> saved = Map.of();
 
-  ClockExchange(Node node, LongSupplier logIndex, OriginReleases releases) {
+  ClockExchange(Node node, LongSupplier logIndex, OriginReleases releases, Predicate<Instant> aShowingPlaysAt) {
+    this.aShowingPlaysAt = aShowingPlaysAt;
     this.node = node;
     this.logIndex = logIndex;
     this.releases = releases;
@@ -106,7 +101,31 @@ final class ClockExchange implements AutoCloseable {
     asker.start();
   }
 
-  /** That origin's wall clock. For one that has left the cluster, the slowest stands in. */
+  /** For a registrar, which only tells its wall clock. */
+  static void tellWallClock(Node node) {
+    node.routes()
+        .get(
+            PATH,
+            Access.NODE,
+            _ ->
+                Response.json(
+                    new Told(Map.of(node.id(), new Reading(System.currentTimeMillis(), 0, 0L)), true)));
+  }
+
+  /** An origin's own time. Until the registrars have answered, it can sell nothing by it. */
+  Instant now() {
+    firstRound.join();
+    return likeliestTimeAt(node.id());
+  }
+
+  /** What an origin that started now would take for the time. */
+  Optional<Instant> ofRegistrars() {
+    return SteadyClock.middle(registrarLeadsMs(), System.currentTimeMillis() - nowMs()).stream()
+        .mapToObj(leadMs -> Instant.ofEpochMilli(nowMs() + leadMs))
+        .findAny();
+  }
+
+  /** That origin's time. For one that has left the cluster, the slowest stands in. */
   Optional<Instant> timeAt(String origin) {
     return node.membership().hasRole(origin, Role.ORIGIN) ? heard().of(origin, nowMs()) : slowest();
   }
@@ -138,32 +157,70 @@ final class ClockExchange implements AutoCloseable {
   }
 
   private OriginClocks heard() {
-    if (node.membership().isOrigin()) {
-      long nowMs = nowMs();
-      clocks.hear(node.id(), new Reading(node.tickets().now().toEpochMilli(), 0, 0L), nowMs, nowMs);
-    }
+    long nowMs = nowMs();
+    own.leadMs()
+        .ifPresent(
+            leadMs -> clocks.hear(node.id(), new Reading(nowMs + leadMs, 0, 0L), nowMs, nowMs));
     return clocks;
   }
 
   private void run() {
     try {
       node.awaitListening();
+      long settleByMs = nowMs() + PROMPT_MS;
+      do {
+        askAround();
+      } while (!(node.membership().isOrigin() ? registrars : clocks).areSettled()
+          && nowMs() < settleByMs
+          && !asker.isInterrupted());
       while (true) {
-        ClusterFile cluster = node.cluster();
-        boolean all = hearAll(cluster.origins().stream().map(Member::id));
+        if (node.membership().isOrigin()) {
+          setOwn();
+        }
+        firstRound.complete(null);
         if (!node.membership().isOrigin()) {
-          if (!all) {
-            hearAll(neighbors(cluster));
-          }
-          firstRound.complete(null);
           save();
         }
         clocks.keepOnly(origin -> node.membership().hasRole(origin, Role.ORIGIN));
         Thread.sleep(slowest().isPresent() ? ROUND : ROUND_UNTIL_HEARD);
+        askAround();
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void askAround() {
+    ClusterFile cluster = node.cluster();
+    boolean isOrigin = node.membership().isOrigin();
+    CompletableFuture<Boolean> walls =
+        hearAll(isOrigin || slowest().isEmpty() ? firstRegistrars() : Stream.of(), registrars);
+    if (!hearAll(cluster.origins().stream().map(Member::id), clocks).join() && !isOrigin) {
+      hearAll(neighbors(cluster), clocks).join();
+    }
+    if (isOrigin ? own.leadMs().isEmpty() : slowest().isEmpty()) {
+      walls.join();
+    }
+  }
+
+  /** The other origins remember the time of this one's last process. */
+  private void setOwn() {
+    clocks.likeliest(node.id(), 0).ifPresent(former -> own.resume(former.toEpochMilli()));
+    own.follow(
+        registrarLeadsMs(),
+        System.currentTimeMillis() - nowMs(),
+        () -> aShowingPlaysAt.test(likeliestTimeAt(node.id())));
+  }
+
+  private List<Long> registrarLeadsMs() {
+    return firstRegistrars()
+        .flatMap(id -> registrars.likeliest(id, 0).stream())
+        .map(Instant::toEpochMilli)
+        .toList();
+  }
+
+  private Stream<String> firstRegistrars() {
+    return node.cluster().registrarIds().getFirst().stream();
   }
 
   private Stream<String> neighbors(ClusterFile cluster) {
@@ -173,49 +230,17 @@ final class ClockExchange implements AutoCloseable {
         .map(SiteSpec::id);
   }
 
-  /** Says whether all answered. */
-  private boolean hearAll(Stream<String> partners) {
-    List<CompletableFuture<Boolean>> asked =
-        partners
-            .filter(id -> !id.equals(node.id()))
-            // A first answer is not taken, and a site that has just started needs the clocks.
-            .map(
-                id ->
-                    hear(id)
-                        .thenCompose(
-                            taken ->
-                                taken
-                                    ? CompletableFuture.completedFuture(true)
-                                    : hearUntilSteady(id, 0, nowMs() + PROMPT_MS)))
-            .map(heard -> heard.exceptionally(_ -> false))
-            .toList();
-    return !asked.stream().map(CompletableFuture::join).toList().contains(false);
+  /** Says whether each partner told a clock of its own. */
+  private CompletableFuture<Boolean> hearAll(Stream<String> partners, OriginClocks into) {
+    return partners
+        .filter(id -> !id.equals(node.id()))
+        .map(id -> hear(id, into).exceptionally(_ -> false))
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (some, next) -> some.thenCombine(next, Boolean::logicalAnd));
   }
 
-  /**
-   * Says whether an answer was taken. A slow exchange may have waited on one way only, for a core
-   * or a new connection, so it is repeated until two in a row are alike or the time is up.
-   */
-  private CompletableFuture<Boolean> hearUntilSteady(
-      String partner, long lastTripMs, long untilMs) {
-    long askedMs = nowMs();
-    return hear(partner)
-        .thenCompose(
-            taken -> {
-              long nowMs = nowMs();
-              long tripMs = nowMs - askedMs;
-              boolean steady = tripMs <= QUICK_MS || Math.abs(tripMs - lastTripMs) <= ALIKE_MS;
-              return steady || nowMs >= untilMs || asker.isInterrupted()
-                  ? CompletableFuture.completedFuture(taken)
-                  : hearUntilSteady(partner, tripMs, untilMs).handle((_, _) -> taken);
-            });
-  }
-
-  /**
-   * Says whether the answer was taken. A partner's first is not: that exchange spans the handshakes
-   * of TCP and TLS, so its middle is over a round trip too early.
-   */
-  private CompletableFuture<Boolean> hear(String partner) {
+  private CompletableFuture<Boolean> hear(String partner, OriginClocks into) {
     long askedAtIndex = logIndex.getAsLong();
     long askedMs = nowMs();
     return node.client()
@@ -225,11 +250,11 @@ final class ClockExchange implements AutoCloseable {
               long arrivedMs = nowMs();
               Told told = Json.read(json, Told.class);
               releases.saw(partner, told.namesEpochs() != null, askedAtIndex);
-              if (met.add(partner) || arrivedMs - askedMs > PROMPT_MS) {
+              if (arrivedMs - askedMs > PROMPT_MS) {
                 return false;
               }
-              told.clocks().forEach((origin, at) -> clocks.hear(origin, at, askedMs, arrivedMs));
-              return true;
+              told.clocks().forEach((id, at) -> into.hear(id, at, askedMs, arrivedMs));
+              return told.clocks().containsKey(partner);
             });
   }
 

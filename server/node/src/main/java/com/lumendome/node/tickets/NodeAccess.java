@@ -7,6 +7,7 @@ import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.AccessChange.HourPassed;
 import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessChange.SiteDisk;
@@ -50,7 +51,7 @@ public final class NodeAccess {
     reads = new SaleReads(log);
     OriginReleases releases = new OriginReleases();
     releases.saw(node.id(), false, log.indexLeftByEarlierRelease());
-    clocks = node.own(new ClockExchange(node, log::index, releases));
+    clocks = node.own(new ClockExchange(node, log::index, releases, this::aShowingPlaysAt));
     upkeep = node.own(new AccessUpkeep(node, log));
     upkeep.add(releases::noteReturns);
     boolean isOrigin = node.membership().isOrigin();
@@ -87,6 +88,16 @@ public final class NodeAccess {
   /** For an origin or a site that has not started yet. */
   public static NodeAccess install(Node node) {
     return new NodeAccess(node, ControlServer.follow(node));
+  }
+
+  /** For a registrar, whose wall clock helps to set the origins' time. */
+  public static void tellWallClock(Node node) {
+    ClockExchange.tellWallClock(node);
+  }
+
+  /** An origin's time, which dates its tickets and showings. */
+  public Instant now() {
+    return clocks.now();
   }
 
   public ControlLog log() {
@@ -144,7 +155,8 @@ public final class NodeAccess {
 
   /** One that judges by the keys of this moment. */
   public TicketJudge judge() {
-    return new TicketJudge(node.tickets(), log, clocks::timeAt, clocks.slowest(), reads);
+    Optional<Instant> slowest = clocks.slowest();
+    return new TicketJudge(node.tickets(), log, clocks::timeAt, slowest, slowest.or(clocks::ofRegistrars), reads);
   }
 
   /** For an origin, whose keys' secrets the sites need for passes; by key id. */
@@ -184,6 +196,16 @@ public final class NodeAccess {
   /** See {@link AccessRoutes#reportWorkLeftWith}. */
   public void reportWorkLeftWith(Function<List<String>, Optional<String>> leftOf) {
     routes.reportWorkLeftWith(leftOf);
+  }
+
+  /** An origin that has not caught up may have one that it does not know of. */
+  private boolean aShowingPlaysAt(Instant now) {
+    ShowCatalogue shows = log.part(ShowCatalogue.KIND);
+    return !log.caughtUp()
+        || log.part(Showings.KIND)
+            .begunBy(now)
+            .filter(it -> it.clock().equals(node.id()))
+            .anyMatch(it -> it.start().plusSeconds(shows.listing(it.show()).seconds()).isAfter(now));
   }
 
   private List<AccessChange> countHours(AccessState state) {

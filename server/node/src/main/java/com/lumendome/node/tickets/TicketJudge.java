@@ -21,14 +21,16 @@ import java.util.stream.Stream;
 /**
  * Decides who may watch, from what a node knows. It waits for no other node.
  *
- * @param timeAt an origin's wall clock, if it has been heard
+ * @param timeAt an origin's time, if it has been heard
  * @param slowestTime the earliest of those clocks, for a ticket that names none of them
+ * @param passTime the same, or else the registrars' time, which only a pass may go by
  */
 public record TicketJudge(
     Tickets tickets,
     ControlLog log,
     Function<String, Optional<Instant>> timeAt,
     Optional<Instant> slowestTime,
+    Optional<Instant> passTime,
     SaleReads reads) {
   /** One that shares no reads with another. */
   public TicketJudge(
@@ -36,7 +38,7 @@ public record TicketJudge(
       ControlLog log,
       Function<String, Optional<Instant>> timeAt,
       Optional<Instant> slowestTime) {
-    this(tickets, log, timeAt, slowestTime, new SaleReads(log));
+    this(tickets, log, timeAt, slowestTime, slowestTime, new SaleReads(log));
   }
 
   /**
@@ -212,7 +214,7 @@ public record TicketJudge(
   }
 
   private Instant timeOf(String origin) {
-    return timeAt.apply(origin).or(() -> slowestTime).orElseGet(tickets::now);
+    return timeAt.apply(origin).or(() -> passTime).orElseGet(tickets::now);
   }
 
   private Optional<Denial> untimely(Admitted admitted) {
@@ -226,6 +228,8 @@ public record TicketJudge(
         if (!sure) {
           checkWithoutIssuersClock(ticket);
         }
+      } else if (!sure && passTime.isEmpty()) {
+        throw new BadInputException("the pass may be good");
       } else if (!now.isBefore(ticket.ends())) {
         throw new BadInputException("the ticket's viewing ended at " + ticket.ends());
       }

@@ -50,6 +50,7 @@ class TicketJudgeTest {
   private Instant atOrigin;
   private Duration siteAhead = Duration.ZERO;
   private boolean originHeard = true;
+  private boolean registrarsHeard;
   private MemoryLog log = new MemoryLog();
 
   @BeforeEach
@@ -90,6 +91,20 @@ class TicketJudgeTest {
     assertThat(judge().admit(ticket).passed()).isFalse();
     siteAhead = HOUR;
     assertDenied(ticket, Kind.SITE, "has not heard its origin's clock");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-100, 0, 100})
+  void aSiteThatHasHeardNoOriginJudgesAPassByTheRegistrarsAndNeverByItsOwnClock(int hoursAhead) {
+    String pass = pass(issue("ann", Ticket.OPEN));
+    siteAhead = Duration.ofHours(hoursAhead);
+    originHeard = false;
+    assertDenied(pass, Kind.SITE, "the pass may be good");
+
+    registrarsHeard = true;
+    assertThat(judge().admit(pass).toExpiry()).isEqualTo(HOUR);
+    atOrigin = atOrigin.plus(HOUR).plus(Ticket.VIEWING);
+    assertDenied(pass, Kind.SITE, "viewing ended");
   }
 
   @Test
@@ -551,11 +566,14 @@ class TicketJudgeTest {
     if (originHeard) {
       heard.put("origin1", atOrigin);
     }
+    Optional<Instant> slowest = heard.values().stream().min(Instant::compareTo);
     return new TicketJudge(
         new Tickets(keys, () -> atOrigin.plus(siteAhead)),
         log,
         origin -> Optional.ofNullable(heard.get(origin)),
-        heard.values().stream().min(Instant::compareTo));
+        slowest,
+        registrarsHeard ? Optional.of(atOrigin) : slowest,
+        new SaleReads(log));
   }
 
   private void assertDenied(String text, Kind kind, String cause) {

@@ -86,6 +86,6 @@ class TicketWatchTest {
   }
 
   private TicketJudge judge() {
-    return new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.empty());
+    return new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.of(tickets.now()));
   }
 }
