@@ -141,7 +141,8 @@ final class TextTargets {
             new AccessChange.HourPassed(0, 9));
     MemoryLog log = new MemoryLog();
     changes.forEach(change -> change.proposeTo(log).join());
-    TicketJudge judge = new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.of(tickets.now()));
+    TicketJudge judge =
+        new TicketJudge(tickets, log, _ -> Optional.empty(), Optional.of(tickets.now()));
     String pass = judge.pass(judge.admit(jwt)).orElseThrow();
     String[] passParts = pass.split("\\.", -1);
     Consumer<String> admit =

@@ -34,8 +34,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the {@link OriginClocks} of an origin or a site. It asks the origins, and a site asks its
  * neighbors too while one of those is silent. It asks the first registrars for their wall clocks to
- * set an origin's {@link SteadyClock}, and while a site has heard no origin. The clocks stay out of the control log, since a
- * reading is worth something only as it arrives. Any thread may use it.
+ * set an origin's {@link SteadyClock}, and while a site has heard no origin. The clocks stay out of
+ * the control log, since a reading is worth something only as it arrives. Any thread may use it.
  */
 final class ClockExchange implements AutoCloseable {
   static final String PATH = "/v1/clocks";
@@ -88,7 +88,11 @@ final class ClockExchange implements AutoCloseable {
 
   private Map<String, Long> saved = Map.of();
 
-  ClockExchange(Node node, LongSupplier logIndex, OriginReleases releases, Predicate<Instant> aShowingPlaysAt) {
+  ClockExchange(
+      Node node,
+      LongSupplier logIndex,
+      OriginReleases releases,
+      Predicate<Instant> aShowingPlaysAt) {
     this.aShowingPlaysAt = aShowingPlaysAt;
     this.node = node;
     this.logIndex = logIndex;
@@ -109,7 +113,8 @@ final class ClockExchange implements AutoCloseable {
             Access.NODE,
             _ ->
                 Response.json(
-                    new Told(Map.of(node.id(), new Reading(System.currentTimeMillis(), 0, 0L)), true)));
+                    new Told(
+                        Map.of(node.id(), new Reading(System.currentTimeMillis(), 0, 0L)), true)));
   }
 
   /** An origin's own time. Until the registrars have answered, it can sell nothing by it. */

@@ -156,7 +156,8 @@ public final class NodeAccess {
   /** One that judges by the keys of this moment. */
   public TicketJudge judge() {
     Optional<Instant> slowest = clocks.slowest();
-    return new TicketJudge(node.tickets(), log, clocks::timeAt, slowest, slowest.or(clocks::ofRegistrars), reads);
+    return new TicketJudge(
+        node.tickets(), log, clocks::timeAt, slowest, slowest.or(clocks::ofRegistrars), reads);
   }
 
   /** For an origin, whose keys' secrets the sites need for passes; by key id. */
@@ -205,7 +206,8 @@ public final class NodeAccess {
         || log.part(Showings.KIND)
             .begunBy(now)
             .filter(it -> it.clock().equals(node.id()))
-            .anyMatch(it -> it.start().plusSeconds(shows.listing(it.show()).seconds()).isAfter(now));
+            .anyMatch(
+                it -> it.start().plusSeconds(shows.listing(it.show()).seconds()).isAfter(now));
   }
 
   private List<AccessChange> countHours(AccessState state) {

@@ -12,8 +12,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Other nodes' clocks, as last heard, carried forward on this node's monotonic clock. A ticket
- * is judged by the clock that dated it, so no two wall clocks need agree. Any thread may use it.
+ * Other nodes' clocks, as last heard, carried forward on this node's monotonic clock. A ticket is
+ * judged by the clock that dated it, so no two wall clocks need agree. Any thread may use it.
  */
 final class OriginClocks {
   /**
@@ -72,7 +72,8 @@ final class OriginClocks {
           long pathMs =
               old == null ? 0 : Math.abs(tripMs - old.tripMs) <= ALIKE_MS ? tripMs : old.pathMs;
           long travelMs = Math.min(doubtMs, toldDoubtMs + Math.max(pathMs, QUICK_MS));
-          return new Heard(bounds.leastUs() / 1_000, doubtMs, travelMs, atMs, tripMs, pathMs, bounds);
+          return new Heard(
+              bounds.leastUs() / 1_000, doubtMs, travelMs, atMs, tripMs, pathMs, bounds);
         });
   }
 
