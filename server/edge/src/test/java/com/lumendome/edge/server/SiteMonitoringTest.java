@@ -69,7 +69,7 @@ class SiteMonitoringTest {
 
   @BeforeEach
   void publish() throws IOException {
-    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 1);
+    cluster = LocalCluster.create(folder.resolve("cluster.yaml"), 2);
     new Publisher(cluster.settings().shows()).publish("encore", 1, 6, 0.01, _ -> {});
     operator = new OperatorClient(cluster, WAIT);
     http =
@@ -96,6 +96,17 @@ class SiteMonitoringTest {
 
     start("registrar2");
     await().until(() -> status().problem() == null);
+  }
+
+  @Test
+  void idleSitesThatAllLoseTheRegistrarsWarnAndStayReady() throws Exception {
+    start("origin1", "registrar1", "registrar2", "s1", "s2");
+    await().until(() -> status().problem() == null && status().uptimeS() > 3);
+
+    nodes.remove("registrar2").close();
+
+    await().until(() -> status().warnings().stream().anyMatch(it -> it.contains("no majority")));
+    assertThat(status().problem()).isNull();
   }
 
   @Test

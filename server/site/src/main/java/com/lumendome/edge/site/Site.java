@@ -588,9 +588,9 @@ public final class Site implements PeerMachine {
     return seats.unreachableGroups(nowUs);
   }
 
-  /** Whether a neighbor site says that it is cut off too, and no neighbor can do better. */
-  public boolean neighborIsCutOff() {
-    return watch.neighborIsCutOff() && !watch.roomForNewcomers();
+  /** See {@link NeighborWatch#othersMayDoBetter}. */
+  public boolean othersMayDoBetter() {
+    return watch.othersMayDoBetter();
   }
 
   private List<String> nearbySites() {

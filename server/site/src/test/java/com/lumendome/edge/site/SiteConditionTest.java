@@ -48,7 +48,7 @@ class SiteConditionTest {
 
     rig.run(1_000);
     assertThat(viewer.got(Beat.class).getLast().standing()).isEqualTo(Standing.CUT_OFF);
-    assertThat(neighborsView().neighborIsCutOff()).isTrue();
+    assertThat(neighborsView().roomForDisplaced()).isFalse();
     assertWantsViewers(false);
 
     leased = true;
@@ -62,6 +62,7 @@ class SiteConditionTest {
     rig.registrarUp = false;
     rig.run(3_000);
     assertWantsViewers(false);
+    assertThat(neighborsView().othersMayDoBetter()).as("its neighbor leaves a balancer").isFalse();
   }
 
   @ParameterizedTest

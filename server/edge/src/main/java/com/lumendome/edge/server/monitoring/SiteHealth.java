@@ -40,7 +40,7 @@ public final class SiteHealth implements AutoCloseable {
 
   private record Contact(
       List<List<String>> unreachable,
-      boolean neighborIsCutOff,
+      boolean othersMayDoBetter,
       boolean lacksLease,
       LinkStatus link,
       long atUs) {}
@@ -68,7 +68,7 @@ public final class SiteHealth implements AutoCloseable {
                     nowUs ->
                         new Contact(
                             site.unreachableRegistrars(nowUs),
-                            site.neighborIsCutOff(),
+                            site.othersMayDoBetter(),
                             site.lacksLease(),
                             link.apply(nowUs),
                             nowUs))
@@ -118,7 +118,7 @@ public final class SiteHealth implements AutoCloseable {
               .formatted(first ? "all" : "some");
       // If the registrars themselves are down, a balancer must still have a site to send viewers
       // to.
-      if (first && hasHadRegistrars && !contact.neighborIsCutOff()) {
+      if (first && hasHadRegistrars && contact.othersMayDoBetter()) {
         node.parts().isSilentAndStopsNode(part, why);
       } else {
         node.parts().isSilent(part, why);

@@ -298,14 +298,14 @@ public final class NeighborWatch {
   }
 
   /**
-   * The machines of a site share its path to the registrars, so they say nothing of other sites.
+   * Whether newcomers may be better off elsewhere while this site lacks its registrars: a neighbor
+   * invites them, or there are neighbor sites and this one hears no other site at all. The machines
+   * of a site share its path, so they say nothing of that.
    */
-  public boolean neighborIsCutOff() {
-    return neighbors.stream()
-        .filter(id -> !siblings.contains(id))
-        .map(this::watched)
-        .anyMatch(
-            site -> site.last != null && !site.lost() && site.last.condition == Condition.CUT_OFF);
+  public boolean othersMayDoBetter() {
+    return roomForNewcomers()
+        || (!siblings.containsAll(neighbors)
+            && siblings.containsAll(where(site -> site.latest() != null)));
   }
 
   /** Whether this site's own viewers have somewhere to go. */

@@ -83,11 +83,12 @@ class NeighborWatchTest {
     watch.changeSiblings(List.of("sibling"));
     byte[] cutOff =
         SiteReport.of(Condition.CUT_OFF, new Offer(Room.NOBODY, 0, 10), List.of()).encode();
-    watch.receive("s2", REPORT.encode());
     watch.receive("sibling", cutOff);
-    assertThat(watch.neighborIsCutOff()).isFalse();
+    assertThat(watch.othersMayDoBetter()).as("while it hears no other site").isTrue();
+    watch.receive("s2", REPORT.encode());
+    assertThat(watch.othersMayDoBetter()).isTrue();
     watch.receive("s2", cutOff);
-    assertThat(watch.neighborIsCutOff()).isTrue();
+    assertThat(watch.othersMayDoBetter()).isFalse();
   }
 
   @Test
