@@ -9,9 +9,14 @@ import com.lumendome.origin.Publisher;
 import com.lumendome.origin.ShowMaker;
 import com.lumendome.packager.EyeLayout;
 import com.lumendome.packager.FilmLayout;
+import com.lumendome.packager.SoundLayout;
 import com.lumendome.packager.VideoShow;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.AfterEach;
@@ -35,11 +40,19 @@ class EarlierEncodingTest {
         folder,
         "-f lavfi -i testsrc2=s=100x100:r=2:d=1 -f lavfi -i aevalsrc=0|0|sin(3000*t)|0:c=4.0:d=1 -c:a pcm_s16le film.mov");
     Path film = folder.resolve("film.mov");
-    FilmLayout stacked = new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false);
-    ShowMaker earlier =
-        new VideoShow("encore", film, OptionalInt.empty(), VideoCodec.H264, stacked, _ -> {})
-            .asEarlierRelease();
-    id = new Publisher(folder.resolve("shows")).publish(earlier, _ -> {}).id().toString();
+    id = publish(earlierReleases(film, OptionalInt.empty()).getLast());
+  }
+
+  private static List<ShowMaker> earlierReleases(Path film, OptionalInt seconds) throws Exception {
+    FilmLayout stacked =
+        new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false)
+            .withSound(Optional.of(SoundLayout.SPEAKERS));
+    return new VideoShow("encore", film, seconds, VideoCodec.H264, stacked, _ -> {})
+        .earlierReleases();
+  }
+
+  private String publish(ShowMaker maker) throws Exception {
+    return new Publisher(folder.resolve("shows")).publish(maker, _ -> {}).id().toString();
   }
 
   @AfterEach
@@ -58,6 +71,23 @@ class EarlierEncodingTest {
 
     assertThat(file).hasBinaryContent(right);
     assertThat(said).contains("mended " + id).doesNotEndWith(id);
+  }
+
+  /** Version 0.6.1 also copied the sound of a repeat. */
+  @Test
+  void aRepeatedFilmsShowsOfBothEarlierReleasesAreMended() throws Exception {
+    Map<Path, byte[]> lost = new HashMap<>();
+    for (ShowMaker earlier : earlierReleases(folder.resolve("film.mov"), OptionalInt.of(2))) {
+      Path file = folder.resolve("shows", publish(earlier), "1/0.pack");
+      lost.put(file, Files.readAllBytes(file));
+      Files.delete(file);
+    }
+
+    publishAgain(0, "--seconds=2");
+
+    assertThat(lost)
+        .hasSize(2)
+        .allSatisfy((file, right) -> assertThat(file).hasBinaryContent(right));
   }
 
   @Test
@@ -87,8 +117,10 @@ class EarlierEncodingTest {
     soon(() -> club.lumen(0, "ticket", id, "ann"));
   }
 
-  private String publishAgain(int status) {
-    return club.lumen(
-        status, "publish", "encore", "--video=" + folder.resolve("film.mov"), "--eyes=top-bottom");
+  private String publishAgain(int status, String... options) {
+    List<String> words = new ArrayList<>(List.of(options));
+    words.addAll(List.of("--video=" + folder.resolve("film.mov"), "--eyes=top-bottom"));
+    words.addAll(List.of("--sound=speakers", "encore"));
+    return club.lumen(status, "publish", words.toArray(String[]::new));
   }
 }

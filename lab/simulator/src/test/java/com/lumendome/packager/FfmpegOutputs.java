@@ -28,7 +28,9 @@ public final class FfmpegOutputs {
     }
     // A file's tags must not be able to add an option or a filter.
     SphereTurn turn = SphereTurn.of(stream);
-    assertThat(SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn.axes(), false).mixes())
+    assertThat(
+            SourceSound.of(List.of(stream), "mov", Mp4Tags.NONE, turn.axes(), FilmLayout.AS_TAGGED)
+                .mixes())
         .allMatch(mix -> mix.matches("[a-z0-9_=|*.+-]+|aresample=ochl=stereo:rematrix_maxval=1"));
     SourcePicture picture =
         SourcePicture.of(

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import org.apache.commons.io.file.PathUtils;
 
 /**
  * A show that the same film and options once gave under another id. Tickets and showings name that
@@ -44,8 +45,10 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
             .toList();
     List<EarlierEncoding> found = new ArrayList<>();
     for (StoredCopy copy : ofThisFilm) {
-      if (copy.hasRecipe(today.asEarlierRelease().recipe())) {
-        found.add(new EarlierEncoding(entryOf(copy, published), copy));
+      for (ShowMaker earlier : today.earlierReleases()) {
+        if (copy.hasRecipe(earlier.recipe())) {
+          found.add(new EarlierEncoding(entryOf(copy, published), copy));
+        }
       }
     }
     return found;
@@ -95,15 +98,11 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
             ? Set.of()
             : EachSegment.matching(segments, work.progress(), it -> isIntact(it, stored.get()));
     if (intact.size() < segments) {
-      ShowMaker maker = today.asEarlierRelease();
       ShowFolder sound = work.folder();
-      int made = maker.write(new ShowDraft(work.shows(), sound, intact, work.progress()));
-      requireSame(made == segments);
-      Catalog catalog = stored.isPresent() ? stored.get() : maker.catalog(sound, segments);
-      requireSame(catalog.manifest().id().toString().equals(entry.id()));
+      Catalog catalog =
+          remake(today, new ShowDraft(work.shows(), sound, intact, work.progress()), stored);
       for (int segment = 0; segment < segments; segment++) {
         if (!intact.contains(segment)) {
-          requireSame(sound.readIndex(segment).digest().equals(catalog.indexDigest(segment)));
           for (String file : StoredCopy.filesOf(segment)) {
             copy.write(file, Files.readAllBytes(sound.path().resolve(file)));
           }
@@ -123,12 +122,33 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
     }
   }
 
-  private void requireSame(boolean same) throws IOException {
-    if (!same) {
-      throw new IOException(
-          "the film is published, but its earlier encoding %s is damaged, and this machine encodes it differently; restore a copy, or unpublish that id"
-              .formatted(entry.id()));
+  /** Has each earlier release make the segments that the draft needs, until one gives this id. */
+  private Catalog remake(ShowMaker today, ShowDraft draft, Optional<Catalog> stored)
+      throws IOException {
+    int segments = entry.seconds();
+    for (ShowMaker maker : today.earlierReleases()) {
+      PathUtils.cleanDirectory(draft.folder().path());
+      if (maker.write(draft) == segments) {
+        Catalog catalog =
+            stored.isPresent() ? stored.get() : maker.catalog(draft.folder(), segments);
+        boolean same = catalog.manifest().id().toString().equals(entry.id());
+        for (int segment = 0; same && segment < segments; segment++) {
+          same =
+              !draft.needs(segment)
+                  || draft
+                      .folder()
+                      .readIndex(segment)
+                      .digest()
+                      .equals(catalog.indexDigest(segment));
+        }
+        if (same) {
+          return catalog;
+        }
+      }
     }
+    throw new IOException(
+        "the film is published, but its earlier encoding %s is damaged, and this machine encodes it differently; restore a copy, or unpublish that id"
+            .formatted(entry.id()));
   }
 
   private Optional<Catalog> catalog() {

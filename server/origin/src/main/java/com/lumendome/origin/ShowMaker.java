@@ -4,6 +4,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.node.catalogue.FilmCoding;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** Makes the segments of one show, which a {@link Publisher} puts in place. */
@@ -21,9 +22,9 @@ public interface ShowMaker {
     return Optional.empty();
   }
 
-  /** The maker of the bytes that the last release gave for the same arguments. */
-  default ShowMaker asEarlierRelease() throws IOException {
-    return this;
+  /** The makers of the bytes that earlier releases gave for the same arguments, newest first. */
+  default List<ShowMaker> earlierReleases() throws IOException {
+    return List.of(this);
   }
 
   /** Whether segments cost so much to make that a publish which fails should leave them. */

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -40,6 +41,13 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
         .run(second.folder());
     byte[] pack = fit();
     double[] psnrsDb = measure();
+    // No sharp tile can better an empty cell, so none is ever sold for it.
+    return cut(
+        pack,
+        tile -> second.picture().fills(tile % COLUMNS) ? psnrsDb[tile] : Distortion.MAX_PSNR_DB);
+  }
+
+  static List<CodedTile> cut(byte[] pack, IntToDoubleFunction psnrDbOfCell) {
     // No tile may be empty.
     ByteBuffer padded = ByteBuffer.wrap(Arrays.copyOf(pack, Math.max(TILES, pack.length)));
     long length = padded.capacity();
@@ -48,10 +56,7 @@ record BaseEncoder(ClipEncoder encoder, RawSecond second, int width, List<ByteBu
             tile -> {
               int from = (int) (length * tile / TILES);
               int to = (int) (length * (tile + 1) / TILES);
-              // No sharp tile can better an empty cell, so none is ever sold for it.
-              boolean empty = !second.picture().fills(tile % COLUMNS);
-              return new CodedTile(
-                  padded.slice(from, to - from), empty ? Distortion.MAX_PSNR_DB : psnrsDb[tile]);
+              return new CodedTile(padded.slice(from, to - from), psnrDbOfCell.applyAsDouble(tile));
             })
         .toList();
   }

@@ -34,9 +34,25 @@ record FileStamp(Path file, Map<String, Object> attributes) {
     return Digest.read(ByteBuffer.wrap(sha.digest()));
   }
 
+  interface Reading<T> {
+    T run() throws IOException;
+  }
+
+  /** A film that has changed meanwhile explains any other failure, and spoils any result. */
+  <T> T whileUnchanged(Reading<T> reading) throws IOException {
+    try {
+      return reading.run();
+    } finally {
+      requireUnchanged();
+    }
+  }
+
   void requireUnchanged() throws IOException {
     if (!equals(of(file))) {
-      throw new IOException(file + " changed while it was being published; publish it again");
+      throw new IOException(
+          file
+              + " changed while it was being published; if it is still being recorded or copied,"
+              + " wait until it is whole, and publish it again");
     }
   }
 }

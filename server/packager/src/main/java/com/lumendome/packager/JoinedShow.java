@@ -47,8 +47,8 @@ public record JoinedShow(PartStore parts, int count, Consumer<String> notes) imp
   }
 
   @Override
-  public ShowMaker asEarlierRelease() throws IOException {
-    return parts.show().asEarlierRelease();
+  public List<ShowMaker> earlierReleases() throws IOException {
+    return parts.show().earlierReleases();
   }
 
   @Override

@@ -7,6 +7,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoFormat;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,16 +39,61 @@ record SoundTrack(Path file, String errors) {
   private static final Pattern UNFILLED =
       Pattern.compile("Failed to compensate for timestamp delta of ([0-9]+)");
 
+  static SoundTrack encode(SourceVideo video, SourceSound sound, int mix, int maxSeconds, Path work)
+      throws IOException {
+    Path file = work.resolve("sound" + mix);
+    Ffmpeg.Command encoder =
+        inStep("atrim=start_sample=" + ENCODER_DELAY_SAMPLES + ",apad=pad_dur=0.1");
+    return new SoundTrack(
+            file, decodeInto(opus(encoder, file), video, sound, mix, maxSeconds, work))
+        .checked(video, sound, maxSeconds);
+  }
+
+  /**
+   * The film's first {@code loopSeconds}, again and again. Their packets cannot simply be used
+   * again: Opus predicts each packet's energy from the last, and the first was made from none.
+   */
+  static SoundTrack looped(
+      SourceVideo video, SourceSound sound, int mix, int loopSeconds, int seconds, Path work)
+      throws IOException {
+    Ffmpeg.Command samples = inStep("anull").options("-f f32le loop%d", mix);
+    String errors = decodeInto(samples, video, sound, mix, loopSeconds, work);
+    // It is cut, or filled with silence. An ffmpeg that did so would leave its input unread.
+    try (RandomAccessFile loop = new RandomAccessFile(work.resolve("loop" + mix).toFile(), "rw")) {
+      loop.setLength((long) loopSeconds * VideoFormat.SAMPLE_RATE * 2 * Float.BYTES);
+    }
+    Path file = work.resolve("sound" + mix);
+    Ffmpeg.Command encoder =
+        Ffmpeg.ffmpeg()
+            .options(
+                "-stream_loop -1 -f f32le -ar %d -ac 2 -i loop%d", VideoFormat.SAMPLE_RATE, mix)
+            .options("-af atrim=start_sample=%d -t %d", ENCODER_DELAY_SAMPLES, seconds + 1);
+    opus(encoder, file).run(work);
+    return new SoundTrack(file, errors).checked(video, sound, loopSeconds);
+  }
+
+  /** Whether it stands in for a packet after the end of the film's sound. */
+  static boolean isFiller(ByteBuffer packet) {
+    return packet.equals(ByteBuffer.wrap(SILENCE));
+  }
+
   /**
    * Decoder and encoder are two programs. ffmpeg sets its filters up again when the channels change
    * in mid-stream, and those that keep the time must not start again.
+   *
+   * @return the last damage that the decoder hid, or nothing
    */
-  static SoundTrack encode(SourceVideo video, SourceSound sound, int mix, int maxSeconds, Path work)
+  private static String decodeInto(
+      Ffmpeg.Command taker,
+      SourceVideo video,
+      SourceSound sound,
+      int mix,
+      int maxSeconds,
+      Path work)
       throws IOException {
-    Path file = work.resolve(mix == 0 ? "sound" : "depth");
     String errors;
     Ffmpeg.Command decoder = decoder(video, sound, mix, maxSeconds);
-    try (Ffmpeg encoder = encoder(file).start(work)) {
+    try (Ffmpeg encoder = taker.start(work)) {
       Rereading.Reader<Long> feeder = samples -> feed(samples, encoder);
       errors = decode(decoder, maxSeconds > Manifest.MAX_SEGMENTS, feeder);
       requireFilled(errors);
@@ -57,16 +103,20 @@ record SoundTrack(Path file, String errors) {
       requireFilled(String.valueOf(e.getMessage()));
       throw e;
     }
-    SoundTrack track = new SoundTrack(file, errors);
+    return errors;
+  }
+
+  private SoundTrack checked(SourceVideo video, SourceSound sound, int maxSeconds)
+      throws IOException {
     if (Files.size(file) % PACKET_BYTES != 0) {
       throw new IOException("ffmpeg's Opus packets are not of one size");
     }
     if (!errors.isEmpty()) {
       SourceVideo.requireLength(
           Math.min(maxSeconds, video.times().extent(sound.streams().getFirst()).heldSeconds()),
-          track.seconds());
+          seconds());
     }
-    return track;
+    return this;
   }
 
   private static void requireFilled(String errors) {
@@ -94,15 +144,16 @@ record SoundTrack(Path file, String errors) {
         video.picture().stream());
   }
 
-  private static Ffmpeg.Command encoder(Path file) {
+  private static Ffmpeg.Command inStep(String filters) {
     return Ffmpeg.ffmpeg()
         .options("-copyts -f nut -i pipe:0")
-        .options(
-            "-af aresample=%d:%s,atrim=start_sample=%d,apad=pad_dur=0.1",
-            VideoFormat.SAMPLE_RATE, SourceSound.FILL_GAPS, ENCODER_DELAY_SAMPLES)
-        .options(
-            "-c:a libopus -vbr off -frame_duration 20 -b:a %d -map 0 -f data %s",
-            8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
+        .options("-af aresample=%d:%s,%s", VideoFormat.SAMPLE_RATE, SourceSound.FILL_GAPS, filters);
+  }
+
+  private static Ffmpeg.Command opus(Ffmpeg.Command source, Path file) {
+    return source.options(
+        "-c:a libopus -vbr off -frame_duration 20 -b:a %d -map 0 -f data %s",
+        8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
   }
 
   private static long feed(InputStream samples, Ffmpeg encoder) throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
@@ -19,10 +20,14 @@ import tools.jackson.databind.JsonNode;
  * @param mixes the filter that makes them stereo, within full scale, and for ambisonics another
  *     that gives half of Z and of X
  * @param conversions what that loses, in words
+ * @param overruled whether the publisher's word made it another sound than its tags would have
  */
-record SourceSound(List<Integer> streams, List<String> mixes, List<String> conversions) {
+record SourceSound(
+    List<Integer> streams, List<String> mixes, List<String> conversions, boolean overruled) {
   /** Ambisonics of the first two orders, and of the second and third with a head-locked pair. */
   private static final Set<Integer> AMBISONIC_COUNTS = Set.of(4, 9, 11, 18);
+
+  private static final int FIRST_ORDER_CHANNELS = 4;
 
   /** Up to this many untagged channels, ffmpeg guesses the speakers. */
   private static final int MOST_GUESSED = 8;
@@ -42,49 +47,63 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
   /** Resampling by the timestamps fills a late start and any gaps, so the sound stays in step. */
   static final String FILL_GAPS = "async=1:min_hard_comp=0.02:first_pts=0";
 
+  private SourceSound(List<Integer> streams, String mix, List<String> conversions) {
+    this(streams, List.of(mix), conversions, false);
+  }
+
   /** Reads ffprobe's streams. Ambisonic sound is turned to the {@link SourcePicture#soundAxes}. */
   static SourceSound of(
-      List<JsonNode> streams,
-      String container,
-      Mp4Tags tags,
-      double[][] axes,
-      boolean asRelease06) {
+      List<JsonNode> streams, String container, Mp4Tags tags, double[][] axes, FilmLayout told) {
     List<Integer> indexes = streams.stream().map(Tracks::index).toList();
+    JsonNode stream = streams.getFirst();
+    int channels = streams.size() == 2 ? 2 : stream.path("channels").asInt(0);
+    if (told.sound().isPresent() && channels != FIRST_ORDER_CHANNELS) {
+      throw new BadInputException("--sound is for 4 channels, and its sound has " + channels);
+    }
     if (streams.size() == 2) {
       return new SourceSound(
-          indexes, List.of("join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR"), List.of());
+          indexes, "join=inputs=2:channel_layout=stereo:map=0.0-FL|1.0-FR", List.of());
     }
-    int channels = streams.getFirst().path("channels").asInt(0);
-    String layout = streams.getFirst().path("channel_layout").asString("");
-    boolean untagged = isUntagged(streams.getFirst(), asRelease06);
+    String layout = stream.path("channel_layout").asString("");
+    boolean untagged = isUntagged(stream, told.asRelease06());
     boolean tagged =
-        channels >= 4 && (layout.startsWith("ambisonic") || tags.isAmbisonic(channels));
+        channels >= FIRST_ORDER_CHANNELS
+            && (layout.startsWith("ambisonic") || tags.isAmbisonic(channels));
     if (untagged && !tagged && channels == SDI_CHANNELS && !container.equals("mxf")) {
       throw new BadInputException(
           "its 16 channels of sound have no tag, and may be ambisonic or a broadcast's;"
               + " tag them as ambisonic, or export it in stereo");
     }
-    if (tagged || (untagged && AMBISONIC_COUNTS.contains(channels))) {
-      return ambisonic(indexes, channels, tagged, axes);
+    if (tagged && told.sound().equals(Optional.of(SoundLayout.SPEAKERS))) {
+      throw new BadInputException("its sound is tagged as ambisonic; leave --sound out");
     }
-    if ((untagged && channels > MOST_GUESSED) || isEightFromACable(streams.getFirst(), container)) {
+    boolean seemsAmbisonic = tagged || (untagged && AMBISONIC_COUNTS.contains(channels));
+    // ffmpeg gives the tag 4.0 to any four channels that it copies from a plain WAV file.
+    if (told.sound().isEmpty()
+        && !seemsAmbisonic
+        && layout.equals("4.0")
+        && isUntagged(stream, true)) {
+      throw new BadInputException(
+          "its sound has the tag 4.0, which four speakers have, and also ambisonics from a WAV file;"
+              + " say which with --sound speakers or --sound ambix");
+    }
+    if (told.sound().map(SoundLayout.AMBIX::equals).orElse(seemsAmbisonic)) {
+      return ambisonic(
+          indexes, channels, tagged || told.sound().isPresent(), axes, !seemsAmbisonic);
+    }
+    if ((untagged && channels > MOST_GUESSED) || isEightFromACable(stream, container)) {
       return new SourceSound(
           indexes,
-          List.of("pan=stereo|c0=c0|c1=c1"),
+          "pan=stereo|c0=c0|c1=c1",
           List.of("all but the first two of its " + channels + " channels of sound are dropped"));
     }
     return new SourceSound(
         indexes,
         List.of("aresample=ochl=stereo:rematrix_maxval=1"),
-        channels > 2 ? List.of(downmix(streams.getFirst(), channels)) : List.of());
-  }
-
-  /** ffmpeg gives this tag to any four channels that it copies from a plain WAV file. */
-  private static String downmix(JsonNode stream, int channels) {
-    return channels == 4 && isUntagged(stream, true)
-        ? "its 4 channels of sound are tagged as the speakers of 4.0. If they are AmbiX, publish the copy that"
-            + " 'ffmpeg -i FILM -c:v copy -c:a pcm_s24le COPY.mkv' makes, which has no such tag. These are converted to stereo"
-        : "its " + channels + " channels of sound are converted to stereo";
+        channels > 2
+            ? List.of("its " + channels + " channels of sound are converted to stereo")
+            : List.of(),
+        seemsAmbisonic);
   }
 
   /**
@@ -163,7 +182,7 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
    * its sum and Y its difference.
    */
   private static SourceSound ambisonic(
-      List<Integer> streams, int channels, boolean tagged, double[][] axes) {
+      List<Integer> streams, int channels, boolean known, double[][] axes, boolean overruled) {
     boolean pair = Math.sqrt(channels - 2) % 1 == 0;
     double gain = pair ? 0.25 : 0.5;
 
@@ -174,7 +193,7 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
     }
     String depth = "pan=stereo|c0=0*c0" + along(axes[1], gain) + "|c1=0*c0" + along(axes[2], gain);
     List<String> conversions = new ArrayList<>();
-    if (!tagged) {
+    if (!known) {
       conversions.add(
           "its " + channels + " channels of sound have no tag, and are taken for AmbiX");
     }
@@ -185,7 +204,7 @@ record SourceSound(List<Integer> streams, List<String> mixes, List<String> conve
       conversions.add(
           "its head-locked sound is placed left and right of the stage, and turns with the rest");
     }
-    return new SourceSound(streams, List.of(stereo.toString(), depth), conversions);
+    return new SourceSound(streams, List.of(stereo.toString(), depth), conversions, overruled);
   }
 
   private static String along(double[] axis, double gain) {

@@ -94,7 +94,8 @@ record SourceVideo(
       if (!Files.isReadable(file)) {
         throw new BadInputException("this user may not read it");
       }
-      return read(file, layout, checkFfmpeg());
+      FileStamp stamp = FileStamp.of(file);
+      return stamp.whileUnchanged(() -> read(stamp, layout, checkFfmpeg()));
     } catch (Ffmpeg.Failure e) {
       // A header on a bad sector looks like none, and this fails there.
       FileStamp.digest("", List.of(file));
@@ -109,11 +110,13 @@ record SourceVideo(
     }
   }
 
-  private static SourceVideo read(Path file, FilmLayout layout, String ffmpegVersion)
+  private static SourceVideo read(FileStamp stamp, FilmLayout layout, String ffmpegVersion)
       throws IOException {
-    FileStamp stamp = FileStamp.of(file);
+    Path file = stamp.file();
     JsonNode facts =
-        json(Ffmpeg.ffprobe().options("-show_streams -show_programs -show_format"), file);
+        json(
+            Ffmpeg.ffprobe().options("-show_streams -show_programs -show_chapters -show_format"),
+            file);
     Tracks tracks = Tracks.choose(facts);
     String container = tracks.container();
     boolean transportStream = container.equals(TransportStream.CONTAINER);
@@ -125,9 +128,7 @@ record SourceVideo(
     if (!tracks.sound().isEmpty()) {
       Mp4Tags tags = Mp4Tags.of(file, tracks, tracks.sound().getFirst());
       sound =
-          Optional.of(
-              SourceSound.of(
-                  tracks.sound(), container, tags, picture.soundAxes(), layout.asRelease06()));
+          Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.soundAxes(), layout));
       SourceSound.requireOnePair(file, tracks.sound().getFirst(), container);
     }
     // A transport stream states no length, and ffprobe's guess spans any jump in its timestamps.
@@ -171,7 +172,7 @@ record SourceVideo(
         container.equals("mov") || container.equals("matroska"),
         retiming,
         ffmpegVersion,
-        Conversions.of(tracks, picture, sound, times));
+        Conversions.of(facts, tracks, picture, sound, times));
   }
 
   /**

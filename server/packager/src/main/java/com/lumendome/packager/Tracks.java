@@ -65,6 +65,10 @@ record Tracks(
         .toList();
   }
 
+  boolean hasCoverArt() {
+    return all.stream().anyMatch(it -> isMarked(it, "attached_pic"));
+  }
+
   /** Such as "sound track 2 (deu)", by ffmpeg's numbers. */
   static String describe(JsonNode stream) {
     String language = language(stream);

@@ -8,7 +8,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
 import java.io.IOException;
@@ -105,22 +104,17 @@ record VideoEncoding(
         decoder.holdUntil(Math.round(sound.getFirst().seconds()));
       }
       Witness witness = new Witness(from, firstPixels);
-      try {
-        while (segments < Math.min(until, maxSeconds)
-            && take(decoder, segments, sharp, sound, witness)) {
-          SourceVideo.checkLength(++segments);
-          draft.progress().accept(segments - pool.underWay());
-        }
-        if (segments == until) {
-          for (RawSecond next : decoder.next().stream().toList()) {
-            nextPixels = next.digest().toString();
-          }
-        }
-        pictureErrors = decoder.confirm();
-      } finally {
-        // A film that has changed explains any other failure.
-        video.stamp().requireUnchanged();
+      while (segments < Math.min(until, maxSeconds)
+          && take(decoder, segments, sharp, sound, witness)) {
+        SourceVideo.checkLength(++segments);
+        draft.progress().accept(segments - pool.underWay());
       }
+      if (segments == until) {
+        for (RawSecond next : decoder.next().stream().toList()) {
+          nextPixels = next.digest().toString();
+        }
+      }
+      pictureErrors = decoder.confirm();
     }
     if (segments == 0) {
       throw new BadInputException("none of its frames can be decoded: " + pictureErrors);
@@ -234,10 +228,7 @@ record VideoEncoding(
       }
     }
     second.delete();
-    new SegmentFiles(draft.folder(), segment)
-        .write(
-            tiles.stream().map(CodedTile::bytes).toList(),
-            new SegmentIndex(tiles.stream().map(CodedTile::entry).toList()));
+    CodedTile.write(tiles, new SegmentFiles(draft.folder(), segment));
   }
 
   private int seconds() {

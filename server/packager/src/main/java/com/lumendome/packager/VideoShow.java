@@ -14,13 +14,13 @@ import com.lumendome.media.VideoFormat;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.EachSegment;
-import com.lumendome.origin.SegmentFiles;
 import com.lumendome.origin.ShowDraft;
 import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.ShowMaker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a show from an equirectangular video file. See docs/reference/video.md. */
 public final class VideoShow implements ShowMaker {
-  /**
-   * Raise it with any change to the bytes that a video gives, or old and new segments would mix.
-   */
-  private static final int ENCODING_VERSION = 9;
+  // Take a new number for any change to the bytes that a video gives, or old and new segments
+  // would mix. Films whose bytes stay keep their number, so that publishing again finds their show.
+  private static final int ENCODING_OF_060 = 8;
+  private static final int ENCODING_OF_061 = 9;
+  private static final int LOOPED_SOUND_ENCODING = 10;
 
-  private static final int ENCODING_OF_06 = 8;
-
+  private final int encoding;
   private final String title;
   private final SourceVideo video;
   private final VideoCodec codec;
@@ -78,12 +78,26 @@ public final class VideoShow implements ShowMaker {
       FilmLayout layout,
       Consumer<String> warnings)
       throws IOException {
+    this(title, file, length, codec, layout, LOOPED_SOUND_ENCODING, warnings);
+  }
+
+  private VideoShow(
+      String title,
+      Path file,
+      OptionalInt length,
+      VideoCodec codec,
+      FilmLayout layout,
+      int latestEncoding,
+      Consumer<String> warnings)
+      throws IOException {
     this.codec = codec;
     this.layout = layout;
     this.length = length;
     this.title = title;
     this.warnings = warnings;
     video = SourceVideo.probe(file, layout);
+    boolean repeatsSound = mayRepeat() && video.sound().isPresent();
+    encoding = repeatsSound ? latestEncoding : Math.min(latestEncoding, ENCODING_OF_061);
     encoder = ClipEncoder.of(codec);
     try {
       encoder.requireFit(video.ffmpegVersion(), video.frameRate());
@@ -115,12 +129,7 @@ public final class VideoShow implements ShowMaker {
   public Digest recipe() throws IOException {
     String ffmpeg = video.ffmpegVersion().lines().findFirst().orElseThrow();
     return Digest.of(
-        String.join(
-                "\0",
-                "video" + (layout.asRelease06() ? ENCODING_OF_06 : ENCODING_VERSION),
-                ffmpeg,
-                title,
-                film().orElseThrow().text())
+        String.join("\0", "video" + encoding, ffmpeg, title, film().orElseThrow().text())
             .getBytes(UTF_8));
   }
 
@@ -129,7 +138,8 @@ public final class VideoShow implements ShowMaker {
     if (film == null) {
       SourcePicture picture = video.picture();
       String options =
-          List.of(picture.layout(), picture.eyes(), picture.cover(), length.orElse(0)).toString();
+          List.of(picture.layout(), picture.eyes(), picture.cover(), length.orElse(0))
+              + (video.sound().filter(SourceSound::overruled).isPresent() ? " other sound" : "");
       film = new FilmCoding(FileStamp.digest(options, List.of(video.file())).toString(), codec);
     }
     video.stamp().requireUnchanged();
@@ -137,9 +147,14 @@ public final class VideoShow implements ShowMaker {
   }
 
   @Override
-  public ShowMaker asEarlierRelease() throws IOException {
+  public List<ShowMaker> earlierReleases() throws IOException {
     video.stamp().requireUnchanged();
-    return new VideoShow(title, video.file(), length, codec, layout.inRelease06(), _ -> {});
+    ShowMaker of060 = as(ENCODING_OF_060, layout.inRelease06());
+    return loopsSound() ? List.of(as(ENCODING_OF_061, layout), of060) : List.of(of060);
+  }
+
+  private VideoShow as(int earlierEncoding, FilmLayout told) throws IOException {
+    return new VideoShow(title, video.file(), length, codec, told, earlierEncoding, _ -> {});
   }
 
   @Override
@@ -150,8 +165,7 @@ public final class VideoShow implements ShowMaker {
   @Override
   public int write(ShowDraft draft) throws IOException {
     // Repeats are copied from the draft, so it needs every second of the video.
-    boolean mayRepeat = length.orElse(0) >= video.seconds();
-    ShowDraft target = mayRepeat ? draft.keepingOnlyItsOwn() : draft;
+    ShowDraft target = mayRepeat() ? draft.keepingOnlyItsOwn() : draft;
     return repeat(target, encode(target, 0, Integer.MAX_VALUE).end());
   }
 
@@ -161,25 +175,23 @@ public final class VideoShow implements ShowMaker {
   }
 
   VideoEncoding.Made encode(ShowDraft draft, int from, int until) throws IOException {
-    Path work = draft.folder().path().resolve("work");
-    Folders.delete(work);
-    Files.createDirectory(work);
-    try (EncodingPool pool = new EncodingPool()) {
-      int maxSeconds = length.orElse(Manifest.MAX_SEGMENTS + 1);
-      return new VideoEncoding(video, encoder, maxSeconds, ladder, draft, work, pool)
-          .run(
-              from,
-              until,
-              errors ->
-                  warnings.accept(
-                      video.file() + " has damage, which may be seen in the show: " + errors));
-    } catch (BadInputException e) {
-      throw new BadInputException(video.file() + ": " + e.getMessage(), e);
-    } catch (Ffmpeg.Failure e) {
-      throw new IOException("ffmpeg could not encode " + video.file() + ": " + e.getMessage(), e);
-    } finally {
-      Folders.delete(work);
-    }
+    Path work = workFolder(draft);
+    return readFilm(
+        work,
+        () -> {
+          try (EncodingPool pool = new EncodingPool()) {
+            int maxSeconds = length.orElse(Manifest.MAX_SEGMENTS + 1);
+            return new VideoEncoding(video, encoder, maxSeconds, ladder, draft, work, pool)
+                .run(
+                    from,
+                    until,
+                    errors ->
+                        warnings.accept(
+                            video.file()
+                                + " has damage, which may be seen in the show: "
+                                + errors));
+          }
+        });
   }
 
   /** Fills the show up to any length that it was given, and returns its segments. */
@@ -189,16 +201,46 @@ public final class VideoShow implements ShowMaker {
     }
     ShowFolder folder = draft.folder();
     draft.requireRoom(seconds() - encoded, PathUtils.sizeOfDirectory(folder.segment(0)), 0);
-    EachSegment.map(
-        seconds(),
-        _ -> {},
-        segment -> {
-          if (segment >= encoded) {
-            new SegmentFiles(folder, segment).copyFrom(folder, segment % encoded);
+    Path work = workFolder(draft);
+    return readFilm(
+        work,
+        () -> {
+          List<SoundTrack> tracks = new ArrayList<>();
+          for (SourceSound sound : video.sound().filter(_ -> loopsSound()).stream().toList()) {
+            for (int mix = 0; mix < sound.mixes().size(); mix++) {
+              tracks.add(SoundTrack.looped(video, sound, mix, encoded, seconds(), work));
+            }
           }
-          return segment;
+          new FilmLoop(folder, video.frameRate(), encoded, tracks).fill(seconds());
+          return seconds();
         });
-    return seconds();
+  }
+
+  private boolean mayRepeat() {
+    return length.orElse(0) >= video.seconds();
+  }
+
+  private boolean loopsSound() {
+    return encoding >= LOOPED_SOUND_ENCODING;
+  }
+
+  private static Path workFolder(ShowDraft draft) {
+    return draft.folder().path().resolve("work");
+  }
+
+  /** Gives the reading an empty folder, and names the film in any failure. */
+  private <T> T readFilm(Path work, FileStamp.Reading<T> reading) throws IOException {
+    Folders.delete(work);
+    Files.createDirectory(work);
+    try {
+      return video.stamp().whileUnchanged(reading);
+    } catch (BadInputException e) {
+      throw new BadInputException(video.file() + ": " + e.getMessage(), e);
+    } catch (Ffmpeg.Failure e) {
+      throw new IOException("ffmpeg could not encode " + video.file() + ": " + e.getMessage(), e);
+    } finally {
+      Folders.delete(work);
+    }
   }
 
   @Override

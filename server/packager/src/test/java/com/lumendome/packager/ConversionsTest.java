@@ -13,6 +13,8 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a show will lack of its film is said before any of it is encoded. */
 class ConversionsTest {
@@ -68,6 +70,22 @@ class ConversionsTest {
             "its frame rate is reduced to 50",
             "its 6 channels of sound are converted to stereo",
             "its picture track 2 is dropped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "film.mp4, -i cover.png -map 0 -map 2 -disposition:v:1 attached_pic -c:v:1 copy",
+    "film.mkv, -attach cover.png -metadata:s:t mimetype=image/png"
+  })
+  void soAreChaptersAndCoverArt(String name, String cover) throws IOException {
+    TestFilms.make(folder.resolve("cover.png"), PICTURE, "-frames:v 1");
+    Files.writeString(
+        folder.resolve("songs"),
+        ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/1\nSTART=0\nEND=1\ntitle=La\n");
+    Path film = TestFilms.make(folder.resolve(name), PICTURE, "-i songs", cover);
+
+    assertThat(SourceVideo.probe(film).conversions())
+        .containsExactly("its chapters are dropped", "its cover art is dropped");
   }
 
   private List<String> notes(String name, String... options) throws IOException {

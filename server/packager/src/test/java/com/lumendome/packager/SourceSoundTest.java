@@ -33,7 +33,11 @@ class SourceSoundTest {
     JsonNode stream = new ObjectMapper().readTree("{\"channels\": 4}");
     SourceSound sound =
         SourceSound.of(
-            List.of(stream), "mov", Mp4Tags.NONE, new SphereTurn(yaw, pitch, roll).axes(), false);
+            List.of(stream),
+            "mov",
+            Mp4Tags.NONE,
+            new SphereTurn(yaw, pitch, roll).axes(),
+            FilmLayout.AS_TAGGED);
     Path raw =
         TestFilms.make(
             folder.resolve("samples"),

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.media.VideoCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,22 +85,32 @@ class SphereTagsTest {
   }
 
   @Test
-  void speakersThatMayBeAmbixAreNamedWithAWayOutThatWorks() throws IOException {
+  void fourChannelsThatMayBeSpeakersOrAmbixAreNotGuessed() throws IOException {
+    TestFilms.make(folder.resolve("ambix.wav"), TestFilms.sound("TONE|0|0|TONE", "4.0"));
     Path film =
-        TestFilms.make(
-            folder.resolve("film.mov"),
-            PICTURE,
-            TestFilms.sound("TONE|0|0|TONE", "4.0"),
-            "-c:a pcm_s16le");
-    String advice = "-c:v copy -c:a pcm_s24le";
+        TestFilms.make(folder.resolve("film.mov"), "-i ambix.wav", PICTURE, "-c:a pcm_s16le");
+    FilmLayout ambix = FilmLayout.AS_TAGGED.withSound(Optional.of(SoundLayout.AMBIX));
+    FilmLayout speakers = FilmLayout.AS_TAGGED.withSound(Optional.of(SoundLayout.SPEAKERS));
 
-    assertThat(SourceVideo.probe(film).conversions())
-        .singleElement()
-        .asString()
-        .contains("AmbiX", advice);
+    assertThatThrownBy(() -> SourceVideo.probe(film))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("--sound speakers or --sound ambix");
 
-    Path copy = TestFilms.make(folder.resolve("copy.mkv"), "-i film.mov", advice);
-    assertThat(SourceVideo.probe(copy).sound().orElseThrow().mixes()).hasSize(2);
+    assertThat(SourceVideo.probe(film, ambix).sound().orElseThrow().mixes()).hasSize(2);
+    assertThat(SourceVideo.probe(film, ambix).conversions()).isEmpty();
+    assertThat(SourceVideo.probe(film, speakers).sound().orElseThrow().mixes()).hasSize(1);
+    assertThat(SourceVideo.probe(film, speakers).conversions())
+        .containsExactly("its 4 channels of sound are converted to stereo");
+    assertThat(recipe(film, ambix)).isNotEqualTo(recipe(film, speakers));
+
+    Path stereo = TestFilms.make(folder.resolve("stereo.mov"), PICTURE, TestFilms.SOUND);
+    assertThatThrownBy(() -> SourceVideo.probe(stereo, ambix))
+        .hasMessageEndingWith("--sound is for 4 channels, and its sound has 2");
+  }
+
+  private static Digest recipe(Path film, FilmLayout layout) throws IOException {
+    return new VideoShow("encore", film, OptionalInt.empty(), VideoCodec.H264, layout, _ -> {})
+        .recipe();
   }
 
   @Test
@@ -152,7 +166,7 @@ class SphereTagsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"pcm_s24le, 1, converted to stereo", "aac, 2, taken for AmbiX"})
+  @CsvSource({"ac3, 1, converted to stereo", "aac, 2, taken for AmbiX"})
   void fourChannelsAreAmbisonicOnlyIfNoSpeakersAreTagged(String codec, int mixes, String note)
       throws IOException {
     Path film =

@@ -5,11 +5,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.Publisher;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;
 import java.nio.file.Files;
@@ -19,6 +21,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -225,6 +231,30 @@ class WrongFilmsTest {
         .isThrownBy(
             () -> Ffmpeg.ffmpeg().options(PICTURE + " -frames 1 -f h264 /dev/full").run(folder))
         .withMessageContaining("No space left on device");
+  }
+
+  /** An MP4 has its index at the end, and so looks like no film until it is whole. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ts", "mkv", "mp4"})
+  void aFilmThatIsStillBeingWrittenIsNamedAsSuch(String kind) throws Exception {
+    byte[] whole =
+        Files.readAllBytes(
+            TestFilms.make(
+                folder.resolve("whole." + kind), "-f lavfi -i testsrc2=384x192:d=20", H264));
+    int start = whole.length / 10;
+    Path film = Files.write(folder.resolve("film." + kind), Arrays.copyOf(whole, start));
+    AtomicInteger written = new AtomicInteger(start);
+    try (ScheduledExecutorService recorder = Executors.newSingleThreadScheduledExecutor();
+        OutputStream out = Files.newOutputStream(film, StandardOpenOption.APPEND)) {
+      Runnable more =
+          () ->
+              assertThatNoException().isThrownBy(() -> out.write(whole, written.getAndAdd(94), 94));
+      var _ = recorder.scheduleAtFixedRate(more, 0, 1, TimeUnit.MILLISECONDS);
+
+      assertThatIOException()
+          .isThrownBy(() -> new VideoShow("encore", film, _ -> {}))
+          .withMessageContaining("if it is still being recorded or copied");
+    }
   }
 
   @Test

@@ -5,6 +5,7 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.EyeLayout;
 import com.lumendome.packager.FilmLayout;
 import com.lumendome.packager.FilmPart;
+import com.lumendome.packager.SoundLayout;
 import com.lumendome.packager.SphereCover;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,6 +24,7 @@ final class FilmOptions {
           "--eyes",
           "--degrees",
           "--left-eye-only",
+          "--sound",
           "--part",
           "--join",
           "--parts-folder");
@@ -57,6 +59,12 @@ final class FilmOptions {
       names = "--left-eye-only",
       description = "Drop a right eye, for players that cannot show two.")
   private boolean leftEyeOnly;
+
+  @Option(
+      names = "--sound",
+      paramLabel = "ambix|speakers",
+      description = "What a video's four channels of sound are; by default as its tags say.")
+  private @Nullable SoundLayout sound;
 
   @Option(
       names = "--part",
@@ -96,9 +104,10 @@ final class FilmOptions {
 
   FilmLayout layout() {
     return new FilmLayout(
-        Optional.ofNullable(eyes).map(EyeLayout::parse),
-        Optional.ofNullable(degrees).map(SphereCover::ofDegrees),
-        leftEyeOnly);
+            Optional.ofNullable(eyes).map(EyeLayout::parse),
+            Optional.ofNullable(degrees).map(SphereCover::ofDegrees),
+            leftEyeOnly)
+        .withSound(Optional.ofNullable(sound));
   }
 
   Optional<FilmPart> part() {
