@@ -7,6 +7,7 @@ from typing import NamedTuple, TypeVar, get_args
 
 ADMITTED, REFUSED, NO_VERDICT = "admitted", "refused", "no verdict"
 NO_ANSWER = 0
+FOUNDING = 1  # the version of the map that the registrars take from their file
 
 
 class Sale(NamedTuple):

@@ -1,6 +1,6 @@
 """A confirmed map is never lost, and no version stands for two maps."""
 
-from conformance.history.events import Event, MapApplied, MapSeen, only
+from conformance.history.events import FOUNDING, Event, MapApplied, MapSeen, only
 from conformance.history.outcomes import BAD_INPUT, SAYS_NEVER
 from conformance.judge.verdict import Verdict
 
@@ -19,7 +19,7 @@ def maps(history: list[Event]) -> Verdict:
         alone = marks.setdefault(seen.version, seen.mark) == seen.mark
         verdict.expect(alone, seen.node, "has a second map of one version:", seen)
         sent = [(it.version, it.mark) for it in applies if it.since < seen.until]
-        known = (seen.version, seen.mark) in [(0, 0), *sent]
+        known = (seen.version, seen.mark) in [(0, 0), (FOUNDING, 0), *sent]
         verdict.expect(known, seen.node, "has a map that was denied or never sent:", seen)
         if seen.ready:  # a command names the nodes that it has not reached
             due = [c.version for c in confirmed if c.until < seen.since and seen.node not in c.said]

@@ -10,7 +10,7 @@ import time
 from functools import partial
 
 from conformance.cluster import ORIGINS
-from conformance.history.events import Booking, MapApplied, MapSeen
+from conformance.history.events import FOUNDING, Booking, MapApplied, MapSeen
 from conformance.history.linear import LASTING
 from conformance.history.service import REGULAR
 from conformance.history.testbed import NODES, SITES
@@ -73,7 +73,7 @@ class Planners:
 
     def _apply_map(self) -> None:
         """The nodes' own file never changes, so they can learn of the edit only from the log."""
-        bed, mark, version = self._trial.bed, next(self._marks), self._version
+        bed, mark, version = self._trial.bed, next(self._marks), max(self._version, FOUNDING)
         edit = json.loads(bed.file.read_text()) | {"map_version": version}
         edit["sites"][0]["max_guests"] = mark
         file = bed.file.with_name(f"map{mark}.yaml")

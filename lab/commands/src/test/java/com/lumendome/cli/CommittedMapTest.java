@@ -89,10 +89,8 @@ class CommittedMapTest {
   void anEditThatWasNotAppliedHidesNoNodeFromARevocation() throws IOException {
     Path draft = Files.writeString(folder.resolve("draft.yaml"), withoutTheSeconds());
 
-    assertThat(InProcess.lumen(draft, 3, "revoke", "--viewer", "ann"))
-        .contains("Revoked the tickets", "were not asked: origin2, s2");
-    assertThat(InProcess.lumen(old, 0, "revoke", "--viewer", "ann"))
-        .contains("not reached: origin1, origin2, s1, s2");
+    assertThat(InProcess.lumen(draft, 0, "revoke", "--viewer", "ann"))
+        .contains("the file differs", "not reached: origin1, origin2, s1, s2");
   }
 
   @Test

@@ -127,6 +127,7 @@ class FullAnswersTest {
     lumen(0, "traces delete", "--viewer", "ann");
 
     AtomicFiles.write(file, withSite.getBytes(UTF_8));
+    lumen(0, "map apply");
     start("s2");
     removeSite();
     assertThat(lumen(3, "viewings")).contains("the site s2 has left");
@@ -142,6 +143,7 @@ class FullAnswersTest {
             .replace("[s2]", "[s9]");
     AtomicFiles.write(file, renamed.getBytes(UTF_8));
     lumen(0, "keys issue");
+    lumen(0, "map apply");
     cluster = ClusterFile.read(file);
 
     start("s9");
@@ -206,6 +208,7 @@ class FullAnswersTest {
     String without =
         Files.readString(file).replaceFirst("  - id: s2\n(    .*\n?)+", "").replace("[s2]", "[]");
     AtomicFiles.write(file, without.getBytes(UTF_8));
+    lumen(0, "map apply");
   }
 
   private void start(String... ids) throws IOException {

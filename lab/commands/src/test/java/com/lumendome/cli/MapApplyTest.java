@@ -10,6 +10,8 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.KeptMap;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.MapBasis;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.Role;
@@ -18,24 +20,21 @@ import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapClient;
-import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.tickets.SiteDisks;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,12 +76,14 @@ class MapApplyTest {
     assertThat(apply(2, PAIR.replace("{id: s1", "{id: oslo"), "--stopped=s2"))
         .contains("a site of another id")
         .endsWith("s1");
-    assertThat(apply(2, PAIR.replace("8000", "2000"), "--stopped=s2"))
-        .contains("lowers a link")
-        .endsWith("s2");
-    assertThat(apply(2, PAIR.replace("8000", "8000, capacity: 4000")))
-        .contains("could overfill")
-        .endsWith("s2");
+    for (String silent : List.of("s2", "origin1")) {
+      try (ServerSocket paused = new ServerSocket()) {
+        paused.bind(layout.member(silent).address().resolve());
+        assertThat(apply(2, PAIR.replace("8000", "8000, capacity: 4000")))
+            .contains("could overfill")
+            .endsWith(silent);
+      }
+    }
     apply(0, LONE.replace("8000", "2000"));
   }
 
@@ -95,6 +96,48 @@ class MapApplyTest {
       assertThat(apply(2, LONE)).contains("--stopped").endsWith("s2");
       apply(0, LONE, "--stopped=s2");
     }
+  }
+
+  @Test
+  void aTemplateIsAppliedAgainAndAgainAndLeftAsItIs() throws IOException {
+    runOn(LONE);
+    for (String sites : List.of(TWO_SITES, TWO_SITES, LONE, TWO_SITES)) {
+      Path filledIn =
+          Files.copy(machines, Files.createTempDirectory(folder, "job").resolve("c.yaml"));
+      MapText.setSites(filledIn, layout, sites);
+      Files.createSymbolicLink(filledIn.resolveSibling("keys"), folder.resolve("keys"));
+      String text = Files.readString(filledIn);
+
+      InProcess.lumen(filledIn, 0, "map apply");
+
+      assertThat(filledIn).hasContent(text);
+    }
+    assertThat(statusOf("registrar1").map().version()).isEqualTo(4);
+    assertThat(apply(2, LONE.replace("8000", "7000"))).contains("map pull", "--overwrite");
+    apply(0, LONE.replace("8000", "7000"), "--overwrite");
+  }
+
+  @Test
+  void aFurtherGroupOfRegistrarsIsKnownOnlyByTheMap() throws IOException {
+    runOn(LONE);
+    int port = LocalCluster.freePorts(3);
+    String group =
+        IntStream.range(0, 3)
+            .mapToObj(i -> "{id: r%d, address: '127.0.0.1:%d'}".formatted(i, port + i))
+            .collect(Collectors.joining(", ", "\n  - members: [", "]\ntrace_groups:"));
+    Files.writeString(
+        operators, Files.readString(operators).replaceFirst("\n+trace_groups:", group));
+    InProcess.lumen(operators, 0, "keys issue");
+    assertThatThrownBy(() -> MapClient.atStart(ClusterFile.read(operators), "r0", operators))
+        .hasMessageContaining("lumen map apply");
+
+    assertThat(InProcess.lumen(operators, 3, "map apply"))
+        .contains("r0: added", "registrar_groups needs a restart of registrar1");
+
+    stopAll();
+    start(machines, "registrar1", "registrar2");
+    assertThat(MapClient.forNode(ClusterFile.read(machines), "r0", machines).registrarIds())
+        .hasSize(2);
   }
 
   @Test
@@ -113,10 +156,11 @@ class MapApplyTest {
   void aVersionThatARestoreHasGivenOutAgainIsNotTakenForTheFiles() throws IOException {
     runOn(LONE);
     MapText.setSites(operators, layout, TWO_SITES);
-    MapInFile lost = new MapInFile(operators);
-    lost.setVersion(new MapEdition("", 0, 1, MapEdition.pack(lost.asWritten())));
+    MapEdition logs = KnownMap.committed(layout, machines).edition();
+    String lost = MapEdition.pack(new MapInFile(operators).asWritten());
+    new MapBasis(operators).set(new MapEdition(logs.cluster(), logs.index(), 1, lost));
 
-    assertThat(apply(2, TWO_SITES.replace("8000", "7000"))).contains("another map 1");
+    assertThat(apply(2, TWO_SITES.replace("8000", "7000"))).contains("an edit of another map");
 
     assertThat(InProcess.lumen(operators, 0, "map pull")).contains("s2: removed");
     apply(0, LONE.replace("8000", "7000"));
@@ -137,9 +181,6 @@ class MapApplyTest {
     kept.write(new MapEdition(logs.cluster(), logs.index() + indexesAhead, version, lost));
 
     start(machines, id);
-    if (layout.member(id).role() == Role.TRACES) {
-      MapFeed.followOthers(nodes.get(id));
-    }
 
     soon(
         () ->
@@ -154,11 +195,13 @@ class MapApplyTest {
   void aVersionThatTheLogHasNotReachedIsNoLaterMap() throws IOException {
     runOn(LONE);
     Path ahead = Files.copy(operators, folder.resolve("ahead.yaml"));
-    new MapInFile(ahead).setVersion(new MapEdition("", 0, 9, ""));
-    start(ahead, "traces1");
+    Files.writeString(ahead, "map_version: 9\n" + Files.readString(ahead));
+    // This one follows no log.
+    nodes.put("registrar3", new Node(ahead, "registrar3", Role.REGISTRAR));
+    nodes.get("registrar3").start();
 
     assertThat(apply(3, LONE.replace("8000", "7000")))
-        .contains("these nodes run on another map: traces1");
+        .contains("these nodes run on another map: registrar3");
   }
 
   @ParameterizedTest
@@ -295,55 +338,19 @@ class MapApplyTest {
   }
 
   @Test
-  void aMachineFromACopiedFileTakesNoLinkWhileTheOldOneIsSilent() throws IOException {
+  void aMachineFromACopiedFileDoesNotStartUntilTheMapHasIt() throws IOException {
     runOn(LONE, "s1");
     stopOnceItHasRun();
-    Files.copy(operators, machines, StandardCopyOption.REPLACE_EXISTING);
     MapText.setSites(machines, layout, PAIR);
 
-    for (int life = 0; life < 2; life++) {
-      Optional.ofNullable(nodes.remove("s2")).ifPresent(Node::close);
-      start(machines, "s2");
-      // It would have made itself the keeper after 2 s.
-      soon(() -> assertThat(statusOf("s2").uptimeS()).isGreaterThan(4));
-      assertThat(statusOf("s2").problem()).contains("yet to give it a part of the link");
-    }
+    assertThatThrownBy(() -> start(machines, "s2")).hasMessageContaining("lumen map apply");
 
     apply(0, PAIR, "--stopped=s1");
+    start(machines, "s2");
     soon(
         () ->
             assertThat(String.valueOf(statusOf("s2").problem()))
                 .doesNotContain("part of the link"));
-  }
-
-  @Test
-  void ofTwoMachinesThatLoseEachOtherTheOneWithoutALeaseIsNotReady() throws IOException {
-    MapText.setSites(machines, layout, PAIR);
-    MapText.setSites(operators, layout, PAIR);
-    start(Files.copy(machines, folder.resolve("registrars.yaml")), "registrar1", "registrar2");
-    start(machines, "s1");
-    start(operators, "s2");
-    soon(() -> assertThat(problemsOfThePair()).isEmpty());
-    String whole = Files.readString(machines);
-
-    Files.writeString(machines, whole.replace("id: s2, address", "id: s3, address"));
-    Files.writeString(operators, whole.replace("id: s1, address", "id: s3, address"));
-    soon(
-        () ->
-            assertThat(problemsOfThePair())
-                .singleElement()
-                .asString()
-                .contains("its lease on the link"));
-
-    Files.writeString(machines, whole);
-    Files.writeString(operators, whole);
-    soon(() -> assertThat(problemsOfThePair()).isEmpty());
-  }
-
-  private List<String> problemsOfThePair() throws IOException {
-    return Stream.of(statusOf("s1").problem(), statusOf("s2").problem())
-        .filter(Objects::nonNull)
-        .toList();
   }
 
   private void stopOnceItHasRun() {

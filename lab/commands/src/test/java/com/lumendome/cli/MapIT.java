@@ -11,6 +11,7 @@ import com.lumendome.node.fleet.HeardSite;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,12 +58,13 @@ class MapIT {
   @Test
   void theFleetChangesUnderAViewerWithNoFileCopied() throws Exception {
     Path colleague = Files.writeString(folder.resolve("colleague.yaml"), firstText);
+    InProcess.lumen(colleague, 0, "map pull");
     Launched ann = watch("ann", "s1");
     setSites(
         file,
         "{<s1>, link_mbps: 8000, neighbors: [s2]}, {<s2>, link_mbps: 10000, neighbors: [s1]}");
     assertThat(lumen(0, "map apply"))
-        .contains("s1: link_mbps 10000.0 -> 8000.0", "s2: added", "Map 1 is in force at 9 of 10");
+        .contains("s1: link_mbps 10000.0 -> 8000.0", "s2: added", "Map 2 is in force at 9 of 10");
     start("s2");
     awaitStatus(0, "10 of 10");
     try (OperatorClient operator = new OperatorClient(layout, Duration.ofSeconds(10))) {
@@ -78,10 +80,10 @@ class MapIT {
     awaitSharpAt("s2", ann);
 
     setSites(colleague, "{<s1>, link_mbps: 5000}");
-    assertThat(InProcess.lumen(colleague, 2, "map apply")).contains("the cluster has map 1");
+    assertThat(InProcess.lumen(colleague, 2, "map apply")).contains("which has map 2 by now");
     assertThat(InProcess.lumen(colleague, 3, "status"))
         .containsPattern("s2 +edge +ready")
-        .contains("going by the cluster's map 1");
+        .contains("going by the cluster's map 2");
     InProcess.lumen(colleague, 0, "map pull");
     assertThat(ClusterFile.read(colleague)).isEqualTo(ClusterFile.read(file));
 
@@ -90,10 +92,13 @@ class MapIT {
     setSites(file, "{<s2>, link_mbps: 1}");
     assertThat(lumen(2, "map apply")).contains("no viewer could be served");
     setSites(file, "{id: s1, link_mbps: 8000, edges: [{<s1>}, {<s3>}]}, {<s2>, link_mbps: 10000}");
-    assertThat(lumen(2, "map apply")).contains("could overfill").endsWith("s1");
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(layout.member("s1").address().resolve());
+      assertThat(lumen(2, "map apply")).contains("could overfill").endsWith("s1");
+    }
 
     setSites(file, "{id: s2, link_mbps: 10000, region: north, edges: [{<s2>}, {<s3>}]}");
-    assertThat(lumen(0, "map apply")).contains("s1: removed", "s3: added", "Map 2 is in force");
+    assertThat(lumen(0, "map apply")).contains("s1: removed", "s3: added", "Map 3 is in force");
     start("s3");
     awaitStatus(0, "of the link of s2");
     crash("s2");
@@ -102,22 +107,21 @@ class MapIT {
     // Its file does not list it, and no node that it could ask is left.
     List.of("registrar1", "registrar2", "registrar3", "origin1", "origin2").forEach(this::crash);
     start("s2");
-    awaitStatus(3, "Map 2 .* traces3, s2, s3");
+    awaitStatus(3, "Map 3 .* traces3, s2, s3");
   }
 
   @Test
-  void aFileThatIsCopiedByHandCountsAndIsNotUndoneInSilence() throws IOException {
-    lumen(0, "map apply");
-    Path ofSite = folder.resolve("s1/cluster.yaml");
-    setSites(ofSite, "{<s1>, link_mbps: 7000}");
-    awaitStatus(3, "IGNORES AN EDIT: .* an edit of map 0, but the cluster has map 1");
+  void aFileThatIsCopiedByHandChangesNoMapAndIsNamed() throws IOException {
+    setSites(folder.resolve("s1/cluster.yaml"), "{<s1>, link_mbps: 7000}");
+    awaitStatus(3, "s1 .*IGNORES AN EDIT: .* only after 'lumen map apply'");
+    setSites(file, "{<s1>, link_mbps: 7000}");
+    assertThat(lumen(3, "status"))
+        .contains("from which the file differs; see 'lumen map apply'")
+        .containsOnlyOnce("Map ")
+        .containsPattern("Map 1 .* registrar1.* s1");
 
-    Files.writeString(
-        ofSite, Files.readString(file).replace("link_mbps: 10000", "link_mbps: 7000"));
-    awaitStatus(3, "Map 1 \\S+ is in force at s1\\.");
-    setSites(file, "{<s1>, link_mbps: 6000}");
-    assertThat(lumen(2, "map apply")).contains("--overrule-files: s1");
-    lumen(0, "map apply", "--overrule-files");
+    lumen(0, "map apply");
+
     awaitStatus(0, "Map 2 .* s1");
   }
 

@@ -68,7 +68,7 @@ class OperatorTasksIT {
             Privilege.TICKETS,
             "origin1 POST /v1/tickets",
             Privilege.TICKETS,
-            "registrar1 POST /v1/control/propose",
+            "registrar1 POST /v1/control/propose?format=2",
             Privilege.OPERATOR,
             "registrar1 POST /v1/control/rebuild",
             Privilege.OPERATOR,

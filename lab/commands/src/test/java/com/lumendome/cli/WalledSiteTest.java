@@ -2,12 +2,18 @@ package com.lumendome.cli;
 
 import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
 import java.io.IOException;
+import java.net.Inet4Address;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,6 +33,36 @@ class WalledSiteTest {
         assertThat(InProcess.lumen(edited, 2, "map apply")).contains("--stopped", "s2");
       }
       InProcess.lumen(edited, 0, "map apply");
+    }
+  }
+
+  /** Beyond loopback, a firewall can refuse the operator on both ports and let viewers in. */
+  @Test
+  void refusalsFromBeyondLoopbackAreNotTakenForAStoppedSite(@TempDir Path folder)
+      throws IOException {
+    Optional<InetAddress> own =
+        NetworkInterface.networkInterfaces()
+            .flatMap(NetworkInterface::inetAddresses)
+            .filter(address -> address instanceof Inet4Address && !address.isLoopbackAddress())
+            .findFirst();
+    assumeTrue(own.isPresent(), "this machine has only loopback");
+    try (InProcessCluster club = InProcessCluster.madeByInit(folder, 2)) {
+      ClusterFile layout = club.cluster();
+      SiteSpec far = layout.site("s2");
+      MapText.setSites(
+          club.file(),
+          layout,
+          "{id: s2, address: '%1$s:%2$d', viewer_address: '%1$s:%3$d', link_mbps: 8000}"
+              .formatted(
+                  own.get().getHostAddress(),
+                  far.member().address().port(),
+                  far.viewerAddress().port()));
+      club.start("registrar1", "registrar2");
+      soon(() -> club.lumen(0, "map apply"));
+      MapText.setSites(club.file(), layout, "{<s1>, link_mbps: 8000}");
+
+      assertThat(club.lumen(2, "map apply")).contains("--stopped").endsWith("s2");
+      club.lumen(0, "map apply", "--stopped=s2");
     }
   }
 }

@@ -6,7 +6,6 @@ import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -16,7 +15,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses between a node's cluster file and the cluster's map, and keeps the latter on disk. */
+/** The cluster's map as a node has it, in memory and on disk. Its file serves until it has one. */
 final class MapInForce {
   /** Its caller also follows keys, which must not wait for a disk that hangs. */
   private static final int SAVE_WAIT_MS = 2_000;
@@ -31,8 +30,10 @@ final class MapInForce {
   private @Nullable FutureTask<MapEdition> saving;
   private volatile MapEdition heard;
 
-  /** The file as it was when its map was last in force, or when it got its version. */
-  private ClusterFile accepted;
+  private MapEdition chosenUnder = MapEdition.NONE;
+
+  /** Of the file's map, when that was last the cluster's or the cluster's last changed. */
+  private String fileDigest;
 
   private Optional<String> overruledEdit = Optional.empty();
   private Optional<String> diskFailure = Optional.empty();
@@ -42,7 +43,7 @@ final class MapInForce {
     this.disk = disk;
     onDisk = KeptMap.of(own, id).read();
     heard = MapClient.atStart(own, id, file);
-    accepted = own;
+    fileDigest = own.mapDigest();
   }
 
   /** Any thread may call it, and it does not block. */
@@ -97,17 +98,15 @@ final class MapInForce {
   }
 
   ClusterFile choose(ClusterFile own, MapEdition edition) {
-    if (own.mapVersion() >= edition.version() || own.mapVersion() != accepted.mapVersion()) {
-      accepted = own;
-    }
     ClusterFile chosen = own.under(edition, file);
+    if (!edition.equals(chosenUnder) || own.mapDigest().equals(chosen.mapDigest())) {
+      fileDigest = own.mapDigest();
+    }
+    chosenUnder = edition;
     overruledEdit =
-        own.equals(accepted)
-                || List.of(accepted.mapDigest(), chosen.mapDigest()).contains(own.mapDigest())
+        fileDigest.equals(own.mapDigest())
             ? Optional.empty()
-            : Optional.of(
-                "its file's sites are an edit of map %d, but the cluster has map %d; see 'lumen map pull'"
-                    .formatted(own.mapVersion(), edition.version()));
+            : Optional.of("an edit of its file's nodes counts only after 'lumen map apply'");
     return chosen;
   }
 

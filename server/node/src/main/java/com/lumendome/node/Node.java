@@ -35,6 +35,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +67,7 @@ public final class Node implements AutoCloseable {
   private final FailingParts failingParts = new FailingParts(metrics);
   private final Routes routes = new Routes();
   private final Deque<AutoCloseable> owned = new ConcurrentLinkedDeque<>();
+  private final Path clusterFile;
   private final LiveConfig config;
   private volatile @Nullable String addressRanges;
   private final MachineLoop loop;
@@ -73,7 +75,7 @@ public final class Node implements AutoCloseable {
   private final SocketPeers peers;
   private final SocketPeers bulkPeers;
   private final NodeClient client;
-  private final List<String> warnings = new CopyOnWriteArrayList<>();
+  private final List<Supplier<Optional<String>>> warnings = new CopyOnWriteArrayList<>();
   private final CountDownLatch listening = new CountDownLatch(1);
   private @Nullable DataFolder dataFolder;
   private volatile Callable<Optional<String>> problem = Optional::empty;
@@ -82,6 +84,7 @@ public final class Node implements AutoCloseable {
 
   public Node(Path clusterFile, String id, Role role) {
     NodeLauncher.exitWithLauncher();
+    this.clusterFile = clusterFile;
     config = new LiveConfig(clusterFile, id, role);
     loop = new MachineLoop(metrics);
     // An origin's work is all network. The rest need one thread free while the other moves a pack.
@@ -109,7 +112,13 @@ public final class Node implements AutoCloseable {
     return membership().self().id();
   }
 
-  /** The cluster file as last accepted. Ask each time: sites come and go. */
+  public Path clusterFile() {
+    return clusterFile;
+  }
+
+  /**
+   * The file's settings and the cluster's map, as last accepted. Ask each time: sites come and go.
+   */
   public ClusterFile cluster() {
     return membership().cluster();
   }
@@ -154,6 +163,11 @@ public final class Node implements AutoCloseable {
   /** Logs something that the operator should mend, and shows it in the status from now on. */
   public void warn(String warning) {
     LOG.warn("{}", warning);
+    warnWhile(() -> Optional.of(warning));
+  }
+
+  /** Shows a warning in the status whenever there is one. It is asked on a request's thread. */
+  public void warnWhile(Supplier<Optional<String>> warning) {
     warnings.add(warning);
   }
 
@@ -315,7 +329,10 @@ public final class Node implements AutoCloseable {
         membership().certificateEnd().stream()
             .filter(end -> end.daysLeft() < CERTIFICATE_WARNING_DAYS)
             .map(end -> "the certificate in " + end.file() + " ends at " + end.at());
-    return Stream.of(failingParts.warnings().stream(), ending, warnings.stream())
+    return Stream.of(
+            failingParts.warnings().stream(),
+            ending,
+            warnings.stream().map(Supplier::get).flatMap(Optional::stream))
         .flatMap(each -> each)
         .toList();
   }

@@ -10,13 +10,12 @@ import org.jspecify.annotations.Nullable;
  * @param problem why the node is not ready, if it is not
  * @param ignoredEdit why the cluster file or the keys on disk are not the ones in use, if so
  * @param certificateDaysLeft of the first to end of the certificates in use; absent without TLS
- * @param warnings what the operator should mend, though the node works; absent from release 0.2.0
- * @param version of the product; absent from release 0.3.0 and earlier, like {@code settings}
+ * @param warnings what the operator should mend, though the node works
+ * @param version of the product
  * @param settings the {@link ClusterFile#settingsDigest digest} of the last good cluster file on
  *     its machine
- * @param map the one that it runs on; absent from release 0.5.0
- * @param addressRanges the digest of the table by which an origin or a site routes; absent from
- *     release 0.6.0
+ * @param map the one that it runs on
+ * @param addressRanges the digest of the table by which an origin or a site routes
  * @param detail figures that depend on the role
  */
 public record NodeStatus(
@@ -27,10 +26,10 @@ public record NodeStatus(
     @Nullable String problem,
     @Nullable String ignoredEdit,
     @Nullable Long certificateDaysLeft,
-    @Nullable List<String> warnings,
-    @Nullable String version,
-    @Nullable String settings,
-    @Nullable MapUsed map,
+    List<String> warnings,
+    String version,
+    String settings,
+    MapUsed map,
     @Nullable String addressRanges,
     Object detail) {
   public static final String PATH = "/v1/status";

@@ -5,8 +5,14 @@ import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.map.MapState;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -21,7 +27,7 @@ final class Performance {
   /** Time for every crowd to hear when to start, and to start its threads. */
   private static final Duration LEAD = Duration.ofMillis(700);
 
-  /** Nodes look at the cluster file once a second, and should not be reading it as viewers join. */
+  /** Nodes take up a map within a second, and should not be reading it as viewers join. */
   private static final Duration RELOAD = Duration.ofSeconds(1);
 
   /** Viewers leave within a second of the end, and crowds then only write their files. */
@@ -105,6 +111,15 @@ final class Performance {
         .forEach(site -> rig.node(site).stop());
     new ClusterFile(all.settings(), all.origins(), all.registrarGroups(), all.traceGroups(), sites)
         .write(rig.folder().clusterFile());
+    Path file = rig.folder().clusterFile();
+    ClusterFile rest = new MapInFile(file).asWritten();
+    int version = KnownMap.committed(rest, file).edition().version();
+    // A cluster of release 0.6.1 may have no map in its log, and goes by the file.
+    if (version > 0) {
+      try (ControlClient log = new ControlClient(rest)) {
+        MapState.propose(log, version + 1, MapEdition.pack(rest), List.of()).join().orThrow();
+      }
+    }
     rig.alarm().sleep(RELOAD);
   }
 

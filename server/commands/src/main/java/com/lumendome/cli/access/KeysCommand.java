@@ -241,7 +241,7 @@ public final class KeysCommand {
   }
 
   private static ClusterFile read(ClusterArgument clusterFile) {
-    ClusterFile cluster = clusterFile.read();
+    ClusterFile cluster = clusterFile.readWithEdit();
     clusterFile.sayIfAlone();
     return cluster;
   }

@@ -58,7 +58,7 @@ public final class RouteCommand implements Callable<Integer> {
     if (near != null && place.location().isPresent()) {
       throw new BadInputException("give --near or --location, not both");
     }
-    if (ask != null && !cluster.membersCalled(ask).getFirst().role().isOnTheMap()) {
+    if (ask != null && !cluster.membersCalled(ask).getFirst().role().servesShows()) {
       throw new BadInputException("--ask takes an origin or a site, and " + ask + " is neither");
     }
     String stated =

@@ -5,163 +5,168 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.MapBasis;
 import com.lumendome.node.config.MapChanges;
 import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.http.ClosedPorts;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
-import com.lumendome.node.map.MapClient;
 import com.lumendome.node.map.MapState;
+import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** The steps of {@code lumen map apply}: compare, check, commit, and wait for the nodes. */
-final class MapRollOut implements AutoCloseable {
+/** The steps of applying a file's map: compare, check, commit, and wait for the nodes. */
+public final class MapRollOut implements AutoCloseable {
   static final Duration SILENCE = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-  private final Path file;
+  /** For bytes that a machine sent under its old share to leave the link. */
+  private static final Duration SETTLING = Duration.ofSeconds(1);
+
   private final ClusterFile next;
-  private final String digest;
-  private final List<String> stopped;
-  private final boolean overruleFiles;
+  private final MapBasis basis;
+  private final ControlClient log;
 
   /** From each map that nodes may run on, the oldest first. */
-  private final List<MapChanges> steps = new ArrayList<>();
+  private final List<MapChanges> steps;
 
   /** Whether the log has this map already, as when the command is repeated. */
   private final boolean repeats;
 
-  private final ControlClient log;
-  private List<String> firstFor;
-  private int version;
-  private String packed;
+  private MapState.Editions committed;
 
-  /** The highest version that the log has told of, once a node has named one above ours. */
-  private int laterVersion;
-
-  MapRollOut(
-      Path file,
-      ClusterFile next,
-      MapState.Editions committed,
-      List<String> stopped,
-      boolean overruleFiles)
-      throws IOException {
-    this.file = file;
-    this.next = next;
-    digest = next.mapDigest();
-    this.stopped = stopped;
-    this.overruleFiles = overruleFiles;
-    firstFor = committed.firstFor();
-    version = committed.latest().version();
-    packed = committed.latest().packed();
-    for (MapEdition edition :
-        new LinkedHashSet<>(List.of(committed.general(), committed.latest()))) {
-      steps.add(
-          new MapChanges(
-              edition.version() == 0 ? fromFiles() : next.withMapAsWritten(edition, file), next));
-    }
-    // Only a higher version overrules a file.
-    repeats =
-        version >= Math.max(1, next.mapVersion() + (overruleFiles ? 1 : 0))
-            && steps.getLast().before().mapDigest().equals(digest)
-            && steps.getLast().lines().isEmpty();
-    if (!repeats && version > next.mapVersion()) {
-      throw MapState.stale(next.mapVersion(), version);
-    }
-    stopped.forEach(running()::member);
+  MapRollOut(Path file) throws IOException, InterruptedException {
+    next = new MapInFile(file).asWritten();
+    basis = new MapBasis(file);
     log = new ControlClient(next);
+    try {
+      committed = committed(log);
+      steps =
+          Stream.of(committed.general(), committed.latest())
+              .distinct()
+              .map(edition -> new MapChanges(next.withMapAsWritten(edition, file), next))
+              .toList();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      log.close();
+      throw e;
+    }
+    repeats = committed.latest().says(next);
+  }
+
+  /** The log's maps. A registrar founds the first within a moment of the gate. */
+  public static MapState.Editions committed(ControlClient log)
+      throws IOException, InterruptedException {
+    Supplier<MapState.Editions> read =
+        () -> {
+          ControlView state = log.view(MapState.KIND);
+          state.requirePastGate("work on the map");
+          return MapState.in(state);
+        };
+    MapState.Editions editions = read.get();
+    if (!editions.latest().isWhole()) {
+      editions = until(read, it -> it.latest().isWhole());
+    }
+    if (!editions.latest().isWhole()) {
+      throw new IOException("no registrar has founded the cluster's map; see 'lumen status'");
+    }
+    return editions;
   }
 
   List<String> changes() {
     return steps.getFirst().lines();
   }
 
-  /** Throws {@link BadInputException} if the map would do harm. */
-  void check() {
+  /** Whether the log has this map, and every node may run on it. */
+  boolean isDone() {
+    return repeats && committed.firstFor().isEmpty();
+  }
+
+  MapBasis.Age age() {
+    return repeats ? MapBasis.Age.CURRENT : basis.ageOf(next, committed.latest());
+  }
+
+  void refuseIfOutdated() {
+    if (age() == MapBasis.Age.OUTDATED) {
+      throw MapState.stale(committed.latest().version());
+    }
+  }
+
+  /** Throws {@link BadInputException} if a node could not run on the map. */
+  void checkMap() {
     next.sites().forEach(edge -> EdgeServer.check(next, edge.id()));
     if (next.settings().tls()) {
       steps.getLast().placed().forEach(new KeyMaker(next, InstantSource.system())::check);
     }
+  }
+
+  /** The nodes that must not be running when the map is committed. */
+  List<String> mustBeStopped() {
+    return Stream.concat(ids(MapChanges::removed).stream(), ids(MapChanges::regrouped).stream())
+        .toList();
+  }
+
+  /** Throws {@link BadInputException} if the map would do harm to nodes that may be running. */
+  void checkNodes(List<String> stopped) {
+    stopped.forEach(running()::member);
     if (repeats) {
       return;
     }
     MapSurvey survey = MapSurvey.of(running(), _ -> true);
+    List<String> mayRun = mayRun(survey.silent(), stopped);
     refuseIfAny(
-        survey.statuses().filter(it -> it.map() == null).map(NodeStatus::id).toList(),
-        "these nodes take no map from the cluster until they are upgraded");
-    List<String> answering = survey.idsWhere(_ -> true);
-    List<String> mayRun = survey.silent().stream().filter(id -> !stopped.contains(id)).toList();
-    refuseIfAny(
-        among(answering, MapChanges::removed),
+        among(survey.idsWhere(_ -> true), MapChanges::removed),
         "the map would remove nodes that are running; drain and stop them first");
     refuseIfAny(
-        among(mayRun, MapChanges::removed).stream()
-            .filter(id -> !ClosedPorts.ofNode(running(), id, _ -> true))
-            .toList(),
+        among(mayRun, MapChanges::removed),
         "the map would remove nodes that do not answer, and that would serve on unchecked if they still ran; name them with --stopped if they are not running");
     refuseIfAny(
-        among(survey.idsWhere(map -> !map.digest().equals(digest)), MapChanges::regrouped),
+        among(
+            survey.idsWhere(map -> !map.digest().equals(next.mapDigest())), MapChanges::regrouped),
         "the map would put running machines into a site of another id; keep the site's id, or drain and stop them first");
-    refuseIfAny(
-        among(survey.silent(), step -> step.narrowedBeside(answering)),
-        "the map lowers a link, of which the part of a silent machine stays set aside in full; start these, or take them out of the map");
-    refuseIfAny(
-        among(mayRun, MapChanges::resharing),
-        "these machines do not answer, and could overfill their site's link if they missed the change; name them with --stopped if they are not running");
-    Set<String> expected = new HashSet<>(Set.of(digest));
-    steps.forEach(step -> expected.add(step.before().mapDigest()));
-    refuseIfAny(
-        survey.idsWhere(
-            map -> !overruleFiles && map.version() >= version && !expected.contains(map.digest())),
-        "these nodes' files have other edits of the map; take those into this file, and add --overrule-files");
-  }
-
-  /** Returns the map as the log has it, but for its place there. */
-  MapEdition commit() {
-    if (!repeats) {
-      version = next.mapVersion() + 1;
-      firstFor = ids(MapChanges::resharing);
-      packed = MapEdition.pack(next);
-      MapState.propose(log, version, packed, firstFor).join().orThrow();
+    if (!ids(MapChanges::resharing).isEmpty()) {
+      refuseIfAny(
+          mayRun.stream().filter(id -> running().member(id).role().servesShows()).toList(),
+          "a site's link is divided anew, and a machine that caught up from one of these silent nodes could overfill it; name them with --stopped if they are not running");
     }
-    return new MapEdition("", 0, version, packed);
   }
 
-  /** Waits until the nodes run on the committed map, and returns what is left to do. */
-  List<String> spread(Consumer<String> out) throws InterruptedException {
-    if (!firstFor.isEmpty()) {
-      MapSurvey first = await(running(), firstFor::contains);
-      List<String> problems = problems(first);
-      first.silent().stream()
-          .filter(id -> !stopped.contains(id))
-          .forEach(id -> problems.add(id + " does not answer"));
+  /** Commits the map, waits until the nodes run on it, and returns what is left to do. */
+  List<String> apply(List<String> stopped, Consumer<String> out) throws InterruptedException {
+    if (!repeats) {
+      int version = committed.latest().version() + 1;
+      String packed = MapEdition.pack(next);
+      List<String> firstFor = ids(MapChanges::resharing);
+      long index = MapState.propose(log, version, packed, firstFor).join().orThrow().index();
+      MapEdition edition = new MapEdition(committed.latest().cluster(), index, version, packed);
+      committed = new MapState.Editions(committed.general(), edition, firstFor);
+    }
+    basis.set(committed.latest());
+    if (!committed.firstFor().isEmpty()) {
+      List<String> problems = confirmDivision(stopped);
       if (!problems.isEmpty()) {
-        problems.add(
-            "the other nodes get map %d only after those machines. Repeat this command"
-                .formatted(version));
         return problems;
       }
-      MapState.confirm(log, version).join().orThrow();
     }
-    MapSurvey all = await(next, _ -> true);
+    MapSurvey all = awaitMap(next, _ -> true);
     out.accept(
         "Map %d is in force at %d of %d nodes."
-            .formatted(version, all.idsWhere(this::isNext).size(), next.members().size()));
+            .formatted(version(), all.idsWhere(this::isNext).size(), next.members().size()));
     if (!all.silent().isEmpty()) {
       out.accept(
           "These do not answer, and get it when they start or return: "
@@ -172,13 +177,12 @@ final class MapRollOut implements AutoCloseable {
     String settings = next.settingsDigest();
     List<String> others =
         all.statuses()
-            .filter(it -> it.map() != null && isNext(it.map()) && !settings.equals(it.settings()))
+            .filter(it -> it.map().version() == version() && !settings.equals(it.settings()))
             .map(NodeStatus::id)
             .toList();
     if (!others.isEmpty()) {
       problems.add(
-          "the file also differs outside its origins and sites, so copy it to "
-              + MapSurvey.some(others));
+          "the file also differs outside its map, so copy it to " + MapSurvey.some(others));
     }
     RangesSurvey.mismatch(next, all).ifPresent(problems::add);
     return problems;
@@ -189,23 +193,54 @@ final class MapRollOut implements AutoCloseable {
     log.close();
   }
 
-  private ClusterFile running() {
-    return steps.getFirst().before();
+  /**
+   * Shares may rise only once they have fallen everywhere. A machine that starts on an old disk may
+   * catch up from any origin or site, so each of those must have the map in its copy of the log.
+   */
+  private List<String> confirmDivision(List<String> stopped) throws InterruptedException {
+    MapSurvey machines = awaitMap(running(), committed.firstFor()::contains);
+    List<String> problems = new ArrayList<>();
+    List<String> behind = new ArrayList<>(machines.idsWhere(map -> !isNext(map)));
+    behind.addAll(until(() -> mayRun(lackingTheEntry(), stopped), List::isEmpty));
+    if (behind.isEmpty()) {
+      Thread.sleep(SETTLING);
+      MapState.confirm(log, version()).join().orThrow();
+    } else {
+      problems.addAll(problems(machines));
+      problems.add(
+          "map %d comes into force only once these have it: %s. Repeat this command"
+              .formatted(version(), MapSurvey.some(behind.stream().distinct().toList())));
+    }
+    return problems;
   }
 
-  /** Before the first map, nodes run on their files. This takes the commonest other than ours. */
-  private ClusterFile fromFiles() throws IOException {
-    List<List<String>> others = new ArrayList<>();
-    MapSurvey.of(next, _ -> true)
-        .idsByMap()
-        .forEach((map, ids) -> others.add(map.digest().equals(digest) ? List.of() : ids));
-    List<String> most = others.stream().max(Comparator.comparingInt(List::size)).orElse(List.of());
-    if (most.isEmpty()) {
-      return next;
+  private List<String> lackingTheEntry() {
+    List<Member> followers =
+        running().members().stream()
+            .filter(node -> node.role().servesShows() && next.find(node.id()).isPresent())
+            .toList();
+    long index = committed.latest().index();
+    try (OperatorClient client = new OperatorClient(running(), SILENCE)) {
+      return NodePoll.ask(followers, id -> ControlClient.standing(client, id).last().index())
+          .stream()
+          .filter(answer -> answer.value() == null || answer.value() < index)
+          .map(answer -> answer.node().id())
+          .toList();
     }
-    try (OperatorClient client = new OperatorClient(next, SILENCE)) {
-      return next.withMap(MapClient.inForceAt(client, most.getFirst()), file);
-    }
+  }
+
+  private List<String> mayRun(List<String> nodes, List<String> stopped) {
+    return nodes.stream()
+        .filter(id -> !stopped.contains(id) && !ClosedPorts.ofNode(running(), id))
+        .toList();
+  }
+
+  private int version() {
+    return committed.latest().version();
+  }
+
+  private ClusterFile running() {
+    return steps.getFirst().before();
   }
 
   private List<String> among(List<String> nodes, Function<MapChanges, List<Member>> kind) {
@@ -231,32 +266,27 @@ final class MapRollOut implements AutoCloseable {
     }
   }
 
-  /** A version that the log has not reached is from a file, or from before a restore. */
+  /** A later version counts only if the log has it, and not if a restore has lost it. */
   private boolean isNext(NodeStatus.MapUsed map) {
-    return (map.version() >= version && map.digest().equals(digest))
-        || (map.version() > version && map.version() <= laterVersion);
+    return map.version() > version()
+        ? map.version() <= MapState.in(log.view(MapState.KIND)).latest().version()
+        : map.version() == version() && map.digest().equals(next.mapDigest());
   }
 
-  private int committedVersion() {
-    try {
-      return MapCommand.committed(next).latest().version();
-    } catch (IOException askedAgainSoon) {
-      return 0;
-    }
-  }
-
-  private MapSurvey await(ClusterFile cluster, Predicate<String> asked)
+  private MapSurvey awaitMap(ClusterFile cluster, Predicate<String> asked)
       throws InterruptedException {
+    return until(
+        () -> MapSurvey.of(cluster, asked), it -> it.idsWhere(map -> !isNext(map)).isEmpty());
+  }
+
+  /** The first answer that will do, or else the last. */
+  private static <T> T until(Supplier<T> ask, Predicate<T> willDo) throws InterruptedException {
     long startNs = System.nanoTime();
     while (true) {
-      Thread.sleep(Node.REFRESH_PERIOD.dividedBy(2));
-      MapSurvey survey = MapSurvey.of(cluster, asked);
-      if (!survey.idsWhere(map -> map.version() > version && !isNext(map)).isEmpty()) {
-        laterVersion = Math.max(laterVersion, committedVersion());
-      }
-      if (survey.idsWhere(map -> !isNext(map)).isEmpty()
-          || System.nanoTime() - startNs > PATIENCE.toNanos()) {
-        return survey;
+      Thread.sleep(Node.REFRESH_PERIOD.dividedBy(4));
+      T answer = ask.get();
+      if (willDo.test(answer) || System.nanoTime() - startNs > PATIENCE.toNanos()) {
+        return answer;
       }
     }
   }

@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which map each node says that it runs on. */
-record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
+public record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
   private static final int MOST_NAMED = 12;
 
-  static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
+  public static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
     List<Member> nodes = cluster.members().stream().filter(it -> asked.test(it.id())).toList();
     try (OperatorClient client = new OperatorClient(cluster, MapRollOut.SILENCE)) {
       return new MapSurvey(
@@ -30,11 +30,14 @@ record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
     return answers.stream().filter(it -> it.value() == null).map(it -> it.node().id()).toList();
   }
 
-  Map<NodeStatus.MapUsed, List<String>> idsByMap() {
+  /** Whether all that answer run on the same nodes, whatever the version. */
+  public boolean isUnanimous() {
+    return statuses().map(it -> it.map().digest()).distinct().count() <= 1;
+  }
+
+  private Map<NodeStatus.MapUsed, List<String>> idsByMap() {
     Map<NodeStatus.MapUsed, List<String>> ids = new LinkedHashMap<>();
-    statuses()
-        .filter(it -> it.map() != null)
-        .forEach(it -> ids.computeIfAbsent(it.map(), _ -> new ArrayList<>()).add(it.id()));
+    statuses().forEach(it -> ids.computeIfAbsent(it.map(), _ -> new ArrayList<>()).add(it.id()));
     return ids;
   }
 
@@ -49,14 +52,11 @@ record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
   }
 
   List<String> idsWhere(Predicate<NodeStatus.MapUsed> wanted) {
-    return statuses()
-        .filter(it -> it.map() != null && wanted.test(it.map()))
-        .map(NodeStatus::id)
-        .toList();
+    return statuses().filter(it -> wanted.test(it.map())).map(NodeStatus::id).toList();
   }
 
-  /** A line for each map. Two of one version mean that a file was edited by hand. */
-  String describe() {
+  /** A line for each map. */
+  public String describe() {
     return idsByMap().entrySet().stream()
         .map(
             it ->

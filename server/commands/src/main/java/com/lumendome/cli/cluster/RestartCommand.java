@@ -154,9 +154,6 @@ public final class RestartCommand implements Callable<Integer> {
   private static Former restart(OperatorClient client, String id) throws IOException {
     NodeStatus before = client.get(id, NodeStatus.PATH, NodeStatus.class);
     Former former = new Former(before, System.nanoTime());
-    if (before.version() == null) {
-      throw new IOException("its version is too old for this, so restart it on its machine");
-    }
     client.call(id, "POST", PATH, new byte[0]);
     return former;
   }

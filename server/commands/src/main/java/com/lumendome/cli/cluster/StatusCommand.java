@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "status",
     description =
-        "Shows how every node is. Exits with 3 unless all are ready, and have this file's settings.")
+        "Shows how every node is. Exits with 3 unless all are ready, and run on this file.")
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int CERTIFICATE_WARNING_DAYS = 30;
@@ -88,7 +88,11 @@ public final class StatusCommand implements Callable<Integer> {
     if (clusterFile.hasMistake()) {
       return ExitStatus.BAD_INPUT;
     }
-    return ready == answers.size() && others.isEmpty() && behind.isEmpty() && ranges.isEmpty()
+    return ready == answers.size()
+            && others.isEmpty()
+            && behind.isEmpty()
+            && ranges.isEmpty()
+            && !clusterFile.hasUnappliedEdit()
         ? ExitStatus.OK
         : ExitStatus.FAILED;
   }
@@ -134,7 +138,7 @@ public final class StatusCommand implements Callable<Integer> {
     return answers.stream()
         .map(NodePoll.Answer::value)
         .filter(Objects::nonNull)
-        .filter(status -> status.settings() != null && !status.settings().equals(settings))
+        .filter(status -> !status.settings().equals(settings))
         .map(NodeStatus::id)
         .toList();
   }
@@ -184,8 +188,8 @@ public final class StatusCommand implements Callable<Integer> {
             role,
             state,
             uptime(status.uptimeS()),
-            Objects.requireNonNullElse(status.version(), "older"),
-            Objects.requireNonNullElse(status.settings(), "-"),
+            status.version(),
+            status.settings(),
             notes(status, steering));
       }
     }
@@ -204,9 +208,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (daysLeft != null && daysLeft < CERTIFICATE_WARNING_DAYS) {
       notes.add("CERTIFICATE ENDS in " + daysLeft + " days");
     }
-    if (status.warnings() != null) {
-      notes.addAll(status.warnings());
-    }
+    notes.addAll(status.warnings());
     JsonNode detail = Json.MAPPER.valueToTree(status.detail());
     detail.properties().stream()
         .filter(figure -> figure.getValue().isIntegralNumber())

@@ -55,7 +55,9 @@ public final class UpCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(new Thread(supervisor::close));
       // A machine with part of a cluster has no operator credential to ask with.
       if (only.isEmpty()) {
-        awaitReady(supervisor);
+        LocalOperator operator = new LocalOperator(clusterFile.path(), supervisor, UpCommand::log);
+        Thread.ofPlatform().daemon().name("operator").start(operator);
+        awaitReady(supervisor, operator);
       }
       while (supervisor.tend()) {
         Thread.sleep(PERIOD);
@@ -68,17 +70,19 @@ public final class UpCommand implements Callable<Integer> {
     return ExitStatus.OK;
   }
 
-  private void awaitReady(Supervisor supervisor) throws IOException, InterruptedException {
+  private void awaitReady(Supervisor supervisor, LocalOperator operator)
+      throws IOException, InterruptedException {
     long progressNs = System.nanoTime();
     boolean complained = false;
     while (supervisor.tend()) {
       Thread.sleep(PERIOD);
       // The file may be edited meanwhile, and a node that has left it must not be asked.
       ClusterFile cluster = supervisor.cluster();
+      boolean settled = operator.hasSettled();
       int before = ready.size();
       ask(supervisor, cluster);
       List<String> waiting = notReady(cluster).stream().map(Member::id).toList();
-      if (waiting.isEmpty()) {
+      if (waiting.isEmpty() && settled) {
         announce(
             "All " + cluster.members().size() + " nodes are ready. Ctrl-C stops them.", cluster);
         return;
@@ -87,6 +91,7 @@ public final class UpCommand implements Callable<Integer> {
         progressNs = System.nanoTime();
       } else if (!complained
           && !ready.isEmpty()
+          && !waiting.isEmpty()
           && System.nanoTime() - progressNs > PATIENCE.toNanos()) {
         complained = true;
         announce(

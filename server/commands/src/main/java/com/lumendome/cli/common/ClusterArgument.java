@@ -5,6 +5,7 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.node.Causes;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LastGoodCopy;
+import com.lumendome.node.config.MapBasis;
 import com.lumendome.node.map.KnownMap;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -24,15 +25,34 @@ public final class ClusterArgument {
 
   private boolean mistaken;
   private boolean alone;
+  private boolean differs;
+  private boolean editCounts;
+  private MapBasis.Age age = MapBasis.Age.UNKNOWN;
   private final Set<String> said = new HashSet<>();
 
   public Path path() {
     return path;
   }
 
-  /** With the cluster's map, if a node answers with a later one than the file's. */
+  /** With the cluster's map, if a node answers. */
   public ClusterFile read() {
     return learn(readAlone(), KnownMap::newest).cluster();
+  }
+
+  /**
+   * For commands that prepare an edit of the map: the nodes of the file and of the cluster. Where
+   * both have a node, the file counts, unless it is known to be old.
+   */
+  public ClusterFile readWithEdit() {
+    editCounts = true;
+    ClusterFile own = readAlone();
+    ClusterFile running = learn(own, KnownMap::newest).cluster();
+    return age == MapBasis.Age.OUTDATED ? running.withNodesOf(own) : own.withNodesOf(running);
+  }
+
+  /** After a read: whether the file's map is an edit of the cluster's, and not just an old one. */
+  public boolean hasUnappliedEdit() {
+    return differs && age == MapBasis.Age.CURRENT;
   }
 
   /** Call it after a read, in a command whose answer would mislead if the file were old. */
@@ -61,10 +81,12 @@ public final class ClusterArgument {
   private KnownMap learn(ClusterFile own, BiFunction<ClusterFile, Path, KnownMap> way) {
     KnownMap map = way.apply(own, path);
     alone = !map.heard() && map.doubt().isPresent();
-    if (map.cluster().mapVersion() > own.mapVersion()) {
+    differs = !map.cluster().mapDigest().equals(own.mapDigest());
+    age = differs ? new MapBasis(path).ageOf(own, map.edition()) : MapBasis.Age.CURRENT;
+    if (differs && !editCounts) {
       say(
-          "going by the cluster's map %d, since the file has map %d; see 'lumen map pull'"
-              .formatted(map.cluster().mapVersion(), own.mapVersion()));
+          "going by the cluster's map %d, from which the file differs; see 'lumen map %s'"
+              .formatted(map.cluster().mapVersion(), hasUnappliedEdit() ? "apply" : "pull"));
     }
     return map;
   }

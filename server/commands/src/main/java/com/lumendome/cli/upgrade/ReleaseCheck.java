@@ -27,8 +27,7 @@ final class ReleaseCheck implements UpgradeStep {
       }
     }
     if (!problems.isEmpty()) {
-      problems.forEach(upgrade::say);
-      throw new IOException("not every node is ready for the end of the upgrade");
+      throw new IOException(String.join(". ", problems));
     }
   }
 }

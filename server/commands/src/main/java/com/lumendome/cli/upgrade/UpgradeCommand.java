@@ -8,7 +8,6 @@ import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -30,8 +29,6 @@ public final class UpgradeCommand {
       description =
           "Converts the cluster's state, once every node runs this release. There is no way back. It is safe to repeat.")
   static final class Finish implements Callable<Integer> {
-    private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
     @Mixin private ClusterArgument clusterFile;
 
     @Option(names = "--dry-run", description = "Check and say what would be done; change nothing.")
@@ -51,7 +48,7 @@ public final class UpgradeCommand {
       ClusterFile cluster = clusterFile.read();
       stopped.forEach(cluster::member);
       PrintWriter out = spec.commandLine().getOut();
-      try (OperatorClient nodes = new OperatorClient(cluster, TIMEOUT);
+      try (OperatorClient nodes = new OperatorClient(cluster, UpgradeRun.SILENCE);
           ControlClient log = new ControlClient(cluster)) {
         UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, out::println);
         if (dryRun) {

@@ -6,6 +6,7 @@ import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -22,10 +23,13 @@ public record UpgradeRun(
     OperatorClient nodes,
     Set<String> stopped,
     Consumer<String> out) {
+  /** How long a node may take to answer. */
+  public static final Duration SILENCE = Duration.ofSeconds(10);
+
   private static List<UpgradeStep> steps() {
     return List.of(
         // In the order in which they run.
-        new ReleaseCheck());
+        new ReleaseCheck(), new MapHandOver());
   }
 
   /** Every node that is not named as stopped. */

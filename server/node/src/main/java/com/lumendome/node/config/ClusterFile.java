@@ -9,13 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The one description of a cluster, from which each of its nodes starts. Its origins and sites are
- * its <em>map</em>, which the control log can hold too.
+ * The one description of a cluster, from which each of its nodes starts. Its nodes are its
+ * <em>map</em>. A file's map founds a cluster, and from then on the control log's counts.
  *
- * @param mapVersion of the {@link MapEdition} that the map is, or is an edit of; 0 for none
+ * @param mapVersion of the {@link MapEdition} that the map is. In a file, release 0.6.1 wrote it
  */
 public record ClusterFile(
     Settings settings,
@@ -60,13 +63,13 @@ public record ClusterFile(
   }
 
   /**
-   * This with the edition's map, if that has the higher version. At equal versions the file wins,
-   * so a file that is edited and copied by hand takes effect.
+   * This with the edition's map. Against one of release 0.6.1, the file wins if its version is as
+   * high, as it did in that release.
    *
    * @param file where this was read
    */
   public ClusterFile under(MapEdition edition, Path file) {
-    return edition.version() > mapVersion ? withMap(edition, file) : this;
+    return edition.version() > mapVersion || edition.isWhole() ? withMap(edition, file) : this;
   }
 
   /** A machine that this lists keeps its folders and {@code listen}. */
@@ -77,6 +80,23 @@ public record ClusterFile(
   /** With the edition's folders and {@code listen} too, to compare or to write, and not to run. */
   public ClusterFile withMapAsWritten(MapEdition edition, Path file) {
     return ClusterReader.withMapAsWritten(this, edition, file);
+  }
+
+  /** With those nodes of {@code other} too whose ids this lacks. It is for making keys. */
+  public ClusterFile withNodesOf(ClusterFile other) {
+    Set<String> ids = members().stream().map(Member::id).collect(Collectors.toSet());
+    Predicate<Member> isNew = node -> !ids.contains(node.id());
+    return new ClusterFile(
+        settings,
+        both(origins, other.origins, isNew),
+        both(registrarGroups, other.registrarGroups, group -> group.stream().allMatch(isNew)),
+        both(traceGroups, other.traceGroups, group -> group.stream().allMatch(isNew)),
+        both(sites, other.sites, site -> isNew.test(site.member())),
+        mapVersion);
+  }
+
+  private static <T> List<T> both(List<T> own, List<T> other, Predicate<T> isNew) {
+    return Stream.concat(own.stream(), other.stream().filter(isNew)).toList();
   }
 
   public List<Member> members() {

@@ -79,20 +79,45 @@ final class ClusterReader {
   }
 
   private ClusterFile replaceMap(ClusterFile own, MapEdition edition, Path file) {
-    for (Member node : own.members()) {
-      if (!node.role().isOnTheMap()) {
-        ids.add(node.id());
-        addressOwners.put(node.address().canonical(), node.id());
-      }
-    }
     YamlValue map = YamlValue.parse(edition.yaml(), "the cluster's map " + edition.version(), file);
+    // A map of release 0.6.1 has no groups.
+    boolean hasGroups = map.find("registrar_groups").isPresent();
+    List<List<Member>> registrars =
+        hasGroups ? registrars(own, some(map, "registrar_groups")) : taken(own.registrarGroups());
+    List<List<Member>> traces =
+        hasGroups ? groups(some(map, "trace_groups"), Role.TRACES) : taken(own.traceGroups());
     return new ClusterFile(
         settings,
         some(map, "origins").stream().map(this::origin).toList(),
-        own.registrarGroups(),
-        own.traceGroups(),
+        registrars,
+        traces,
         sites(map.items("sites")),
         edition.version());
+  }
+
+  /**
+   * The first group holds the log, and so is found by the file, even when the log is down. A file
+   * that has moved the log to other registrars speaks for all groups until it is applied.
+   */
+  private List<List<Member>> registrars(ClusterFile own, List<YamlValue> entries) {
+    List<String> first = own.registrarIds().getFirst();
+    if (!entries.getFirst().items("members").stream()
+        .allMatch(entry -> first.contains(entry.get("id").text()))) {
+      return taken(own.registrarGroups());
+    }
+    return Stream.concat(
+            taken(own.registrarGroups().subList(0, 1)).stream(),
+            groups(entries.subList(1, entries.size()), Role.REGISTRAR).stream())
+        .toList();
+  }
+
+  /** Keeps these nodes' ids and addresses from being given again. */
+  private List<List<Member>> taken(List<List<Member>> groups) {
+    for (Member node : groups.stream().flatMap(List::stream).toList()) {
+      ids.add(node.id());
+      addressOwners.put(node.address().canonical(), node.id());
+    }
+    return groups;
   }
 
   static ClusterFile read(Path file) {

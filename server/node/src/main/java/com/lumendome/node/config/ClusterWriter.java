@@ -48,7 +48,7 @@ final class ClusterWriter {
     return new Dump(DumpSettings.builder().setDereferenceAliases(true).build()).dumpToString(value);
   }
 
-  /** The entries under {@code origins} and {@code sites}. */
+  /** The keys that make the map, with their entries. */
   static Map<String, List<Map<String, Object>>> mapOf(ClusterFile cluster) {
     return new ClusterWriter(null).map(cluster);
   }
@@ -58,7 +58,10 @@ final class ClusterWriter {
   }
 
   static String mapDigest(ClusterFile cluster) {
-    return digestOf(mapOf(cluster));
+    Map<String, List<Map<String, Object>>> map = mapOf(cluster);
+    // Each machine has the first group from its own file.
+    map.computeIfPresent("registrar_groups", (_, groups) -> groups.subList(1, groups.size()));
+    return digestOf(map);
   }
 
   private static String digestOf(Object value) {
@@ -108,15 +111,24 @@ final class ClusterWriter {
   }
 
   private Map<String, List<Map<String, Object>>> map(ClusterFile cluster) {
-    return new TreeMap<>(Map.of("origins", members(cluster.origins()), "sites", sites(cluster)));
+    return new TreeMap<>(
+        Map.of(
+            "origins",
+            members(cluster.origins()),
+            "registrar_groups",
+            groups(cluster.registrarGroups()),
+            "trace_groups",
+            groups(cluster.traceGroups()),
+            "sites",
+            sites(cluster)));
   }
 
   private List<Map<String, Object>> sites(ClusterFile cluster) {
     return cluster.wholeSites().stream().map(site -> site(site, cluster)).toList();
   }
 
-  private List<?> groups(List<List<Member>> groups) {
-    return groups.stream().map(group -> Map.of("members", members(group))).toList();
+  private List<Map<String, Object>> groups(List<List<Member>> groups) {
+    return groups.stream().map(group -> Map.<String, Object>of("members", members(group))).toList();
   }
 
   private List<Map<String, Object>> members(List<Member> members) {

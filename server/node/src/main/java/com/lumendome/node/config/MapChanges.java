@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 
 /** How one map differs from another. */
 public record MapChanges(ClusterFile before, ClusterFile after) {
-  /** A line for each origin, site or machine that differs. */
+  /** A line for each node or site that differs. */
   public List<String> lines() {
     Map<String, Map<String, Object>> old = entries(before);
     Map<String, Map<String, Object>> next = entries(after);
@@ -28,6 +28,12 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
           }
         });
     old.keySet().forEach(id -> lines.add(id + ": removed"));
+    if (!before.registrarIds().equals(after.registrarIds())) {
+      lines.add("registrar_groups: " + before.registrarIds() + " -> " + after.registrarIds());
+    }
+    if (!before.traceIds().equals(after.traceIds())) {
+      lines.add("trace_groups: " + before.traceIds() + " -> " + after.traceIds());
+    }
     return lines;
   }
 
@@ -58,15 +64,6 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
   /** The machines whose site has another id afterwards. */
   public List<Member> regrouped() {
     return machinesWhere((old, edge) -> !edge.machines().site().equals(old.machines().site()));
-  }
-
-  /** The machines whose link is lowered while they share it with one of these. */
-  public List<Member> narrowedBeside(List<String> others) {
-    return machinesWhere(
-        (old, edge) ->
-            edge.linkMbps() < old.linkMbps()
-                && edge.siblings().stream()
-                    .anyMatch(id -> others.contains(id) && old.siblings().contains(id)));
   }
 
   /** Tests each machine that stays, as it was and as it will be. */
@@ -104,7 +101,9 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
     Map<String, Map<String, Object>> byId = new LinkedHashMap<>();
     ClusterWriter.mapOf(cluster).values().stream()
         .flatMap(List::stream)
-        .forEach(entry -> note(entry, byId));
+        .flatMap(
+            entry -> entry.get("members") instanceof List<?> all ? all.stream() : Stream.of(entry))
+        .forEach(entry -> note((Map<?, ?>) entry, byId));
     return byId;
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.node.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.Gzip;
 import com.lumendome.node.http.Json;
@@ -17,7 +18,7 @@ import java.util.zip.GZIPInputStream;
  * @param cluster the id of the log that committed it
  * @param index where that log has it. A rebuilt log never uses it again, but one on restored disk
  *     images does
- * @param packed the origins and sites as YAML, in gzip and Base64. Every node is sent it at once
+ * @param packed the nodes as YAML, in gzip and Base64. Every node is sent it at once
  */
 public record MapEdition(String cluster, long index, int version, String packed) {
   public static final MapEdition NONE = new MapEdition("", 0, 0, "");
@@ -27,12 +28,41 @@ public record MapEdition(String cluster, long index, int version, String packed)
     Json.requirePresent(cluster, packed);
   }
 
+  private static final String FOUNDING = "# founding\n";
+
   /** A machine takes a relative folder in it as relative to its own cluster file. */
   public static String pack(ClusterFile cluster) {
 
-    return Base64.getEncoder()
-        .encodeToString(
-            Gzip.pack(ClusterWriter.yaml(ClusterWriter.mapOf(cluster)).getBytes(UTF_8)));
+    return packText(textOf(cluster));
+  }
+
+  /** As {@link #pack}, for the map that nobody has applied, but that the files had. */
+  public static String packFounding(ClusterFile cluster) {
+    return packText(FOUNDING + textOf(cluster));
+  }
+
+  private static String textOf(ClusterFile cluster) {
+    return ClusterWriter.yaml(ClusterWriter.mapOf(cluster));
+  }
+
+  private static String packText(String yaml) {
+    return Base64.getEncoder().encodeToString(Gzip.pack(yaml.getBytes(UTF_8)));
+  }
+
+  /** False for none, and for a map of release 0.6.1, which has only origins and sites. */
+  @JsonIgnore
+  public boolean isWhole() {
+    return version > 0 && yaml().contains("\nregistrar_groups:");
+  }
+
+  @JsonIgnore
+  public boolean isFounding() {
+    return version > 0 && yaml().startsWith(FOUNDING);
+  }
+
+  /** Whether this is the map of that file, as it is written. */
+  public boolean says(ClusterFile cluster) {
+    return yaml().equals((isFounding() ? FOUNDING : "") + textOf(cluster));
   }
 
   /** Whether a node that has {@code held} must take this, which its cluster has told it of. */

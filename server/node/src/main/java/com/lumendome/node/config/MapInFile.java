@@ -32,22 +32,10 @@ public final class MapInFile {
     return ClusterReader.asWritten(cluster, parse(text));
   }
 
-  /**
-   * Whether the file has had another map of that version, which a restore has taken from the log.
-   */
-  public boolean contradicts(MapEdition edition) {
-    return new MapLineage(text).contradicts(edition);
-  }
-
-  /** Says that the file's map is now this edition. */
-  public void setVersion(MapEdition edition) throws IOException {
-    save(new MapLineage(with(text, "map_version", edition.version())).with(edition));
-  }
-
   /** Returns where the text as it was is kept. */
   public Path setMap(MapEdition edition) throws IOException {
-    ClusterFile next = cluster.withMapAsWritten(edition, file);
-    String edited = with(text, "map_version", next.mapVersion());
+    ClusterFile next = asWritten().withMapAsWritten(edition, file);
+    String edited = text;
     Map<String, List<Map<String, Object>>> before = ClusterWriter.mapOf(asWritten());
     Map<String, Map<String, Object>> own = MapChanges.entries(asWritten());
     own.keySet().removeIf(id -> !Files.exists(KeptMap.of(cluster, id).file()));
@@ -60,7 +48,7 @@ public final class MapInFile {
     }
     Path former = file.resolveSibling(file.getFileName() + ".before-map-" + edition.version());
     AtomicFiles.writePrivate(former, text.getBytes(UTF_8));
-    save(new MapLineage(edited).with(edition));
+    save(edited);
     return former;
   }
 
@@ -69,8 +57,9 @@ public final class MapInFile {
       Map<?, ?> entry, Map<String, Map<String, Object>> own) {
     Map<String, Object> merged = new LinkedHashMap<>();
     entry.forEach((key, value) -> merged.put(key.toString(), value));
-    if (entry.get("edges") instanceof List<?> edges) {
-      merged.put("edges", edges.stream().map(it -> withLocalKeys((Map<?, ?>) it, own)).toList());
+    String key = entry.containsKey("edges") ? "edges" : "members";
+    if (entry.get(key) instanceof List<?> nodes) {
+      merged.put(key, nodes.stream().map(it -> withLocalKeys((Map<?, ?>) it, own)).toList());
     } else {
       own.getOrDefault(String.valueOf(entry.get("id")), Map.of()).entrySet().stream()
           .filter(it -> ClusterWriter.LOCAL_KEYS.contains(it.getKey()))

@@ -14,8 +14,8 @@ public enum Role {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** Whether the cluster's map lists such nodes. Only the cluster file lists the others. */
-  public boolean isOnTheMap() {
+  /** Origins and sites do. */
+  public boolean servesShows() {
     return this == EDGE || this == ORIGIN;
   }
 }

@@ -20,6 +20,7 @@ import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.map.MapFeed;
+import com.lumendome.node.map.MapFounder;
 import com.lumendome.node.map.MapState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -141,6 +142,10 @@ public final class ControlServer extends ThreadHost {
             () -> offload(probe));
     replica.onChange(() -> noteCommit(replica));
     MapFeed.followLog(node, replica);
+    if (replica instanceof LogMember) {
+      MapFounder.start(node, replica);
+      node.warnWhile(() -> replica.part(FormatGate.KIND).reminder());
+    }
     after(0, () -> noteCommit(replica));
     after(0, replica::start);
     node.own(watch).start();
@@ -167,7 +172,7 @@ public final class ControlServer extends ThreadHost {
   /** Nodes that ran with read-only keys have left the mark of a new cluster there. */
   private static boolean noFollowerHasACopy(ClusterFile cluster) {
     return cluster.members().stream()
-        .filter(member -> member.role().isOnTheMap())
+        .filter(member -> member.role().servesShows())
         .allMatch(follower -> Files.notExists(LogFile.fileIn(folderOf(cluster, follower))));
   }
 

@@ -5,6 +5,7 @@ import com.lumendome.node.http.Json;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -65,6 +66,11 @@ public final class FormatGate implements ControlPart {
   public boolean isMidUpgrade() {
     Standing now = standing;
     return !now.finished && (now.format < FORMAT || now.passedAt > 0);
+  }
+
+  public Optional<String> reminder() {
+    return Optional.of("the upgrade is not finished; see 'lumen upgrade finish'")
+        .filter(_ -> isMidUpgrade());
   }
 
   void beginBeforeGate() {

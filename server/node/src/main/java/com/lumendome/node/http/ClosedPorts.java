@@ -11,7 +11,6 @@ import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Tells a node that is stopped from one that is only silent, as far as connections can. */
@@ -22,20 +21,21 @@ public final class ClosedPorts {
 
   /**
    * Whether all of the node's addresses refuse connections. A firewall can refuse the cluster's
-   * while a site serves on, so its viewers must be refused too.
-   *
-   * @param believed the hosts whose refusal counts
+   * while a site serves on, so its viewers must be refused too. It can also refuse the operator on
+   * both, and so a refusal counts only on this machine.
    */
-  public static boolean ofNode(ClusterFile cluster, String node, Predicate<InetAddress> believed) {
+  public static boolean ofNode(ClusterFile cluster, String node) {
     Member member = cluster.member(node);
-    return isUnused(member.address(), believed)
-        && (member.role() != Role.EDGE || isUnused(cluster.site(node).viewerAddress(), believed));
+    return isUnused(member.address())
+        && (member.role() != Role.EDGE || isUnused(cluster.site(node).viewerAddress()));
   }
 
-  private static boolean isUnused(Address address, Predicate<InetAddress> believed) {
+  private static boolean isUnused(Address address) {
     try {
       return Stream.of(InetAddress.getAllByName(address.host()))
-          .allMatch(believed.and(host -> refuses(new InetSocketAddress(host, address.port()))));
+          .allMatch(
+              host ->
+                  host.isLoopbackAddress() && refuses(new InetSocketAddress(host, address.port())));
     } catch (UnknownHostException e) {
       return false;
     }

@@ -1,12 +1,8 @@
 package com.lumendome.node.map;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.wire.LogCall;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
@@ -20,19 +16,23 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * The cluster as an operator's command must see it. Its map is the committed one if the control log
  * can be read, or else the newest that any node runs on, or else the file's. Calls block.
  *
+ * @param edition the map that was heard of, if any
  * @param heard whether any node has answered
  * @param doubt why the cluster may have an origin or a site that this lacks. A command that speaks
  *     of every node must not succeed then
  * @param usedSites the sites that have run and are not forgotten, if the log has told them
  */
 public record KnownMap(
-    ClusterFile cluster, boolean heard, Optional<String> doubt, Optional<Set<String>> usedSites) {
+    ClusterFile cluster,
+    MapEdition edition,
+    boolean heard,
+    Optional<String> doubt,
+    Optional<Set<String>> usedSites) {
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
 
   /** A registrar tries to read the log for 3 s, which outlasts an election. */
@@ -45,13 +45,7 @@ public record KnownMap(
 
   /** For a command that fails on a doubt, and so takes longer to clear one. */
   public static KnownMap committed(ClusterFile own, Path file) {
-    KnownMap map = find(own, file, PATIENTLY);
-    if (map.doubt.isPresent() && map.usedSites.isPresent()) {
-      // The log has answered, and the file may have been saved a moment ago.
-      LockSupport.parkNanos(Node.REFRESH_PERIOD.plusMillis(500).toNanos());
-      return find(own, file, PATIENTLY);
-    }
-    return map;
+    return find(own, file, PATIENTLY);
   }
 
   /** The cluster, if there is no doubt. {@code undone} says what the command has not done. */
@@ -68,30 +62,21 @@ public record KnownMap(
       client = new OperatorClient(own, Privilege.METRICS, silence);
     } catch (BadInputException lacksKeys) {
       // Whoever needs those keys says so.
-      return inDoubt(own, false, lacksKeys);
+      return inDoubt(own, MapEdition.NONE, false, lacksKeys);
     }
     try (client) {
-      return of(own, file, NodePoll.any(own.registrarGroups().getFirst(), id -> read(client, id)));
+      return of(
+          own,
+          file,
+          NodePoll.any(
+              own.registrarGroups().getFirst(),
+              id -> client.get(id, MapFeed.COMMITTED, MapFeed.Committed.class)));
     } catch (IOException unread) {
       return fromNodes(own, file, unread);
     }
   }
 
-  private static MapFeed.Committed read(OperatorClient client, String registrar)
-      throws IOException {
-    try {
-      return client.get(registrar, MapFeed.COMMITTED, MapFeed.Committed.class);
-    } catch (HttpError e) {
-      if (e.status() != 404) {
-        throw e;
-      }
-      // It runs 0.6.0. Only the leader answers this read, and then has all that is committed.
-      client.post(registrar, LogCall.READ.path(), new LogCall.Read(0), LogPosition.class);
-      return new MapFeed.Committed(MapClient.ask(client, registrar).latest(), List.of(), null);
-    }
-  }
-
-  /** A file wins a tie, but its edit may not have been applied. */
+  /** Until the log has a whole map, this file may be another than the registrar's. */
   private static KnownMap of(ClusterFile own, Path file, MapFeed.Committed log) {
     ClusterFile cluster = own.under(log.map(), file);
     List<String> lacking = new ArrayList<>(log.nodes());
@@ -100,24 +85,28 @@ public record KnownMap(
         lacking.isEmpty()
             ? Optional.empty()
             : Optional.of(
-                "the cluster has nodes that this file lacks, and that were not asked: %s. Put them into the file, or remove them with 'lumen map apply'"
+                "the cluster has nodes that this file lacks, and that were not asked: %s. Put them into the file"
                     .formatted(String.join(", ", lacking)));
-    return new KnownMap(cluster, true, doubt, Optional.ofNullable(log.usedSites()));
+    return new KnownMap(cluster, log.map(), true, doubt, Optional.of(log.usedSites()));
   }
 
   /** The nodes that a newer map adds may run on a newer one still. */
   private static KnownMap fromNodes(ClusterFile own, Path file, IOException unread) {
     ClusterFile cluster = own;
+    MapEdition edition = MapEdition.NONE;
     boolean heard = false;
     for (int asked = -1; cluster.mapVersion() > asked; ) {
       asked = cluster.mapVersion();
       Optional<MapEdition> newest = newestInForce(cluster);
       heard |= newest.isPresent();
-      cluster = cluster.under(newest.orElse(MapEdition.NONE), file);
+      if (newest.isPresent() && newest.get().version() > asked) {
+        edition = newest.get();
+        cluster = own.withMap(edition, file);
+      }
     }
     return hasNeverHadALog(cluster)
-        ? new KnownMap(cluster, heard, Optional.empty(), Optional.of(Set.of()))
-        : inDoubt(cluster, heard, unread);
+        ? new KnownMap(cluster, edition, heard, Optional.empty(), Optional.of(Set.of()))
+        : inDoubt(cluster, edition, heard, unread);
   }
 
   private static Optional<MapEdition> newestInForce(ClusterFile cluster) {
@@ -136,10 +125,11 @@ public record KnownMap(
         && NewClusterMark.isIn(cluster.settings().keys());
   }
 
-  private static KnownMap inDoubt(ClusterFile cluster, boolean heard, Exception cause) {
+  private static KnownMap inDoubt(
+      ClusterFile cluster, MapEdition edition, boolean heard, Exception cause) {
     String doubt =
         "the cluster's map cannot be read, so an origin or a site may have been missed (%s)"
             .formatted(cause.getMessage());
-    return new KnownMap(cluster, heard, Optional.of(doubt), Optional.empty());
+    return new KnownMap(cluster, edition, heard, Optional.of(doubt), Optional.empty());
   }
 }

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class MapClient {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
+  private static final String NOT_ON_THE_MAP =
+      "the cluster's map has no node '%s'. To add one, put it into the file and run 'lumen map apply'";
   private static final Logger LOG = LoggerFactory.getLogger(MapClient.class);
 
   private MapClient() {}
@@ -68,7 +70,7 @@ public final class MapClient {
     MapEdition kept = KeptMap.of(own, id).read();
     ClusterFile known = own.under(kept, file);
     Optional<Member> self = known.find(id);
-    if (self.isPresent() && !self.get().role().isOnTheMap()) {
+    if (known.registrarIds().getFirst().contains(id)) {
       return kept;
     }
     OperatorClient client;
@@ -87,11 +89,10 @@ public final class MapClient {
           };
       MapEdition latest =
           self.isPresent()
-              ? newestTold(known, question, kept)
+              ? newestTold(id, known, question, kept)
               : awaitMapWith(id, known, question, it -> own.under(it, file));
       if (own.under(latest, file).find(id).isEmpty()) {
-        throw new BadInputException(
-            "the cluster's map %d has no node '%s'".formatted(latest.version(), id));
+        throw new BadInputException(NOT_ON_THE_MAP.formatted(id));
       }
       return latest;
     }
@@ -99,14 +100,19 @@ public final class MapClient {
 
   /** One registrar may be cut off and lag, so it waits for a second while any node may answer. */
   private static MapEdition newestTold(
-      ClusterFile known, NodePoll.Question<MapEdition> question, MapEdition kept) {
+      String id, ClusterFile known, NodePoll.Question<MapEdition> question, MapEdition kept) {
     Map<String, MapEdition> told = new ConcurrentHashMap<>();
+    Set<String> denying = ConcurrentHashMap.newKeySet();
     NodePoll.first(
         MapFeed.sources(known),
         source -> {
-          told.put(source, question.ask(source));
+          unlessRefused(question, source)
+              .ifPresentOrElse(it -> told.put(source, it), () -> denying.add(source));
           return areMostRegistrars(told.keySet(), known);
         });
+    if (kept.version() == 0 && areMostRegistrars(denying, known)) {
+      throw new BadInputException(NOT_ON_THE_MAP.formatted(id));
+    }
     return told.values().stream().max(Comparator.comparingLong(MapEdition::index)).orElse(kept);
   }
 
@@ -137,8 +143,7 @@ public final class MapClient {
             });
       } catch (IOException none) {
         if (areMostRegistrars(denying, known)) {
-          throw new BadInputException(
-              "the cluster file has no node '%s', nor has the cluster's map".formatted(id));
+          throw new BadInputException(NOT_ON_THE_MAP.formatted(id));
         }
         if (Integer.bitCount(round) == 1) {
           LOG.warn(
@@ -159,7 +164,7 @@ public final class MapClient {
     try {
       return Optional.of(question.ask(source));
     } catch (HttpError e) {
-      if (e.status() / 100 != 4) {
+      if (e.status() != 401 && e.status() != 403) {
         throw e;
       }
       return Optional.empty();

@@ -26,7 +26,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Keeps a running node on the cluster's latest map. */
 public final class MapFeed {
@@ -34,7 +33,7 @@ public final class MapFeed {
   static final String IN_FORCE = PATH + "/in-force";
   static final String COMMITTED = PATH + "/committed";
 
-  /** Answers like {@link #PATH}, but after a linearizable read. Release 0.6.0 lacks it. */
+  /** Answers like {@link #PATH}, but after a linearizable read. */
   static final String CURRENT = PATH + "/current";
 
   private static final int ASK_MS = 1_000;
@@ -45,9 +44,9 @@ public final class MapFeed {
    *
    * @param nodes those that the answering node counts in, by that map or by a file that wins over
    *     it
-   * @param usedSites see {@link AccessState#usedSites}. A registrar of 0.6.0 does not tell them
+   * @param usedSites see {@link AccessState#usedSites}
    */
-  record Committed(MapEdition map, List<String> nodes, @Nullable Set<String> usedSites) {}
+  record Committed(MapEdition map, List<String> nodes, Set<String> usedSites) {}
 
   private MapFeed() {}
 
@@ -144,11 +143,11 @@ public final class MapFeed {
     ClusterFile cluster = node.cluster().under(latest, node.cluster().settings().data());
     return new Committed(
         latest,
-        cluster.members().stream().filter(it -> it.role().isOnTheMap()).map(Member::id).toList(),
+        cluster.members().stream().filter(it -> it.role().servesShows()).map(Member::id).toList(),
         used);
   }
 
-  /** The first map is compared with this, which may come from a file. */
+  /** For commands, while the log cannot be read. */
   private static void serveMapInForce(Node node) {
     node.routes()
         .get(
@@ -186,10 +185,10 @@ public final class MapFeed {
         : Optional.of(Json.read(answer, MapState.Editions.class));
   }
 
-  /** A restored log may have another map at the same index. Release 0.6.0 names the index alone. */
+  /** A restored log may have another map at the same index. */
   private static boolean isHeld(MapEdition edition, Request request) {
     return request.query("unless").equals(Optional.of(tag(edition)))
-        && request.query("content").stream().allMatch(content(edition)::equals);
+        && request.query("content").equals(Optional.of(content(edition)));
   }
 
   private static String content(MapEdition edition) {

@@ -2,8 +2,8 @@ package com.lumendome.node.map;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
@@ -25,7 +25,8 @@ public final class MapState implements ControlPart {
   public static final PartKind<MapState> KIND = new PartKind<>("map", _ -> new MapState());
 
   /** With no map, it confirms that version. */
-  record Change(int version, @Nullable String packed, List<String> firstFor) {}
+  record Change(
+      int version, @Nullable String packed, List<String> firstFor, @Nullable Boolean founds) {}
 
   /**
    * The two are the same unless the latest waits for its confirmation.
@@ -59,15 +60,20 @@ public final class MapState implements ControlPart {
   /** It is refused unless its version is above that of the latest. */
   public static CompletableFuture<Outcome> propose(
       Proposer log, int version, String packed, List<String> firstFor) {
-    return log.propose(KIND, Json.write(new Change(version, packed, firstFor)));
+    return log.propose(KIND, Json.write(new Change(version, packed, firstFor, null)));
+  }
+
+  /** As {@link #propose}, but it is refused once the log has a whole map. */
+  static CompletableFuture<Outcome> found(Proposer log, int version, String packed) {
+    return log.propose(KIND, Json.write(new Change(version, packed, List.of(), true)));
   }
 
   /** Says that the machines which had to get this version first have it. */
   public static CompletableFuture<Outcome> confirm(Proposer log, int version) {
-    return log.propose(KIND, Json.write(new Change(version, null, List.of())));
+    return log.propose(KIND, Json.write(new Change(version, null, List.of(), null)));
   }
 
-  public static Editions in(ControlLog log) {
+  public static Editions in(ControlView log) {
     return log.part(KIND).of(log.clusterId());
   }
 
@@ -79,10 +85,10 @@ public final class MapState implements ControlPart {
     return new Editions(named.apply(now.general), named.apply(now.latest), now.firstFor);
   }
 
-  public static BadInputException stale(int edited, int latest) {
+  public static BadInputException stale(int latest) {
     return new BadInputException(
-        "the file is an edit of map %d, but the cluster has map %d by now. Run 'lumen map pull', and make the edit again"
-            .formatted(edited, latest));
+        "the file is an edit of another map than the cluster's, which has map %d by now. Run 'lumen map pull' and make the edit again, or add --overwrite"
+            .formatted(latest));
   }
 
   @Override
@@ -92,10 +98,13 @@ public final class MapState implements ControlPart {
     if (change.version > MapEdition.MAX_VERSION) {
       throw new BadInputException("map_version is at its limit");
     }
+    if (change.founds != null && latest.isWhole()) {
+      throw new BadInputException("the cluster has a map already");
+    }
     if (change.packed != null && change.version > latest.version()) {
       latest = new MapEdition("", index, change.version, change.packed);
     } else if (change.packed != null || change.version != latest.version()) {
-      throw stale(change.version - 1, latest.version());
+      throw stale(latest.version());
     }
     editions =
         new Editions(

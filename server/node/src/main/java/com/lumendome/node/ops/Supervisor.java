@@ -17,13 +17,14 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
 /**
  * Keeps nodes running on this machine, each in its own process. It restarts those that end, starts
- * those added to the cluster file or the map, and stops those removed from it.
+ * those added to the cluster's map, and stops those removed from it.
  */
 public final class Supervisor implements AutoCloseable {
   /** A node that ends sooner than this is failing to start, so its pauses double. */
@@ -40,11 +41,6 @@ public final class Supervisor implements AutoCloseable {
   private static final int JVM_REFUSED = 1;
   private static final int JVM_ABORTED = 134;
 
-  /**
-   * A file that is being saved or copied can be valid for a moment, with its last nodes missing.
-   */
-  private static final long REMOVAL_WAIT_MS = 1_500;
-
   private static final long FIRST_PAUSE_MS = 500;
   private static final long LONGEST_PAUSE_MS = 30_000;
 
@@ -52,7 +48,6 @@ public final class Supervisor implements AutoCloseable {
     Child child;
     long pauseMs;
     long restartAtMs;
-    long listedAtMs = nowMs();
     boolean down;
 
     /** Its first run, begun with the supervisor. If that is refused, restarts would not help. */
@@ -71,6 +66,7 @@ public final class Supervisor implements AutoCloseable {
   private final NewestKeptMap newest;
   private ClusterFile cluster;
   private String complaint = "";
+  private List<String> held = List.of();
   private boolean closed;
 
   /** Starts the nodes named in {@code only}, or all if it is empty. */
@@ -114,6 +110,23 @@ public final class Supervisor implements AutoCloseable {
     return slot != null && slot.child.pid() == status.pid() && status.problem() == null;
   }
 
+  /** Blocks until these nodes have ended. None of them is started until the next call. */
+  public void keepStopped(List<String> ids) throws InterruptedException {
+    List<Child> ending;
+    synchronized (this) {
+      held = ids;
+      ending = ids.stream().map(slots::get).filter(Objects::nonNull).map(it -> it.child).toList();
+    }
+    ending.forEach(Child::askToStop);
+    for (Child child : ending) {
+      child.awaitStop();
+    }
+  }
+
+  public synchronized void restart(String id) {
+    Optional.ofNullable(slots.get(id)).ifPresent(slot -> slot.child.askToStop());
+  }
+
   /** One pass of the upkeep. Call it about twice a second, until it returns false. */
   public synchronized boolean tend() throws IOException, InterruptedException {
     if (closed) {
@@ -124,13 +137,12 @@ public final class Supervisor implements AutoCloseable {
     for (Map.Entry<String, Slot> entry : Map.copyOf(slots).entrySet()) {
       String id = entry.getKey();
       Child child = entry.getValue().child;
-      if (cluster.find(id).isPresent()) {
-        entry.getValue().listedAtMs = nowMs;
+      if (cluster.find(id).isPresent() && !held.contains(id)) {
         restartIfDue(id, entry.getValue(), nowMs);
       } else if (!child.isAlive()) {
         slots.remove(id);
         log.accept(id + " has left the cluster file, and is stopped");
-      } else if (nowMs - entry.getValue().listedAtMs >= REMOVAL_WAIT_MS) {
+      } else {
         child.askToStop();
       }
     }
@@ -204,7 +216,7 @@ public final class Supervisor implements AutoCloseable {
 
   private void startNew() {
     for (Member member : wanted()) {
-      if (!slots.containsKey(member.id())) {
+      if (!slots.containsKey(member.id()) && !held.contains(member.id())) {
         tryLaunch(member.id()).ifPresent(child -> slots.put(member.id(), new Slot(child)));
       }
     }

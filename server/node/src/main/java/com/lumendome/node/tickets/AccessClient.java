@@ -4,7 +4,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.ClosedPorts;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.map.KnownMap;
@@ -13,7 +12,6 @@ import com.lumendome.node.tickets.AccessRoutes.Commit;
 import com.lumendome.node.tickets.AccessRoutes.Confirmation;
 import com.lumendome.node.tickets.AccessRoutes.Summary;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -168,21 +166,11 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   private Optional<Confirmation> confirmAt(String node, Commit commit) throws IOException {
     try {
       return Optional.of(client.post(node, AccessRoutes.CONFIRM_PATH, commit, Confirmation.class));
-    } catch (HttpError e) {
-      throw e.status() == 404 ? new HttpError(404, node + ": it has not been upgraded yet") : e;
     } catch (IOException e) {
-      if (isDown(node)) {
+      if (ClosedPorts.ofNode(cluster, node)) {
         return Optional.empty();
       }
       throw e;
     }
-  }
-
-  /**
-   * A firewall or a stopped tunnel refuses connections as a stopped node does. So a refusal counts
-   * only on this machine.
-   */
-  private boolean isDown(String node) {
-    return ClosedPorts.ofNode(cluster, node, InetAddress::isLoopbackAddress);
   }
 }

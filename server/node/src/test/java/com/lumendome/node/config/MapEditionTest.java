@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.node.files.Gzip;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,14 +68,56 @@ class MapEditionTest {
     return new MapEdition("club", 7, version, MapEdition.pack(new MapInFile(file).asWritten()));
   }
 
+  /** It has origins and sites alone. */
+  private MapEdition ofTheLastRelease(int version) throws IOException {
+    String yaml = edition(version).yaml().replaceAll("(?m)^\\w+_groups:\\n([- ].*\\n)*", "");
+    String packed = Base64.getEncoder().encodeToString(Gzip.pack(yaml.getBytes(UTF_8)));
+    return new MapEdition("club", 7, version, packed);
+  }
+
   @Test
-  void theHigherVersionWinsAndTheFileWinsATie() throws IOException {
+  void theLogsMapWinsWhateverTheFilesVersion() throws IOException {
+    Path file = file("a", OLD + "map_version: 9\n");
+    Files.writeString(file, Files.readString(file).replace("t3", "t9"));
+    assertThat(ClusterFile.read(file).under(edition(2), file).settingsDigest())
+        .isEqualTo(ClusterFile.read(file("operator", NEW)).settingsDigest());
+  }
+
+  @Test
+  void againstAMapOfTheLastReleaseTheHigherVersionWinsAndTheFileWinsATie() throws IOException {
     Path file = file("a", OLD + "map_version: 2\n");
     ClusterFile own = ClusterFile.read(file);
-    assertThat(own.under(edition(2), file)).isEqualTo(own);
-    assertThat(own.under(edition(3), file).settingsDigest())
+    assertThat(own.under(ofTheLastRelease(2), file)).isEqualTo(own);
+    assertThat(own.under(ofTheLastRelease(3), file).settingsDigest())
         .isEqualTo(ClusterFile.read(file("operator", NEW)).settingsDigest())
         .isNotEqualTo(own.settingsDigest());
+  }
+
+  @Test
+  void theFirstRegistrarsAreFoundByTheFile() throws IOException {
+    Path file = file("a", OLD);
+    Files.writeString(file, Files.readString(file).replace("127.0.0.1:2\"", "127.0.0.1:99\""));
+    assertThat(ClusterFile.read(file).under(edition(1), file).member("r1").address())
+        .hasToString("127.0.0.1:99");
+
+    Files.writeString(file, Files.readString(file).replace("id: r", "id: new"));
+    assertThat(ClusterFile.read(file).under(edition(1), file).registrarIds())
+        .containsExactly(List.of("new1", "new2", "new3"));
+  }
+
+  @Test
+  void aFileIsOutdatedOnlyByAMapThatItWasNotAppliedAs() throws IOException {
+    Path file = file("a", OLD);
+    ClusterFile own = ClusterFile.read(file);
+    MapBasis basis = new MapBasis(file);
+    assertThat(basis.ageOf(own, new MapEdition("club", 2, 1, MapEdition.packFounding(own))))
+        .isEqualTo(MapBasis.Age.CURRENT);
+    assertThat(basis.ageOf(own, edition(2))).isEqualTo(MapBasis.Age.UNKNOWN);
+
+    basis.set(edition(2));
+
+    assertThat(basis.ageOf(own, edition(2))).isEqualTo(MapBasis.Age.CURRENT);
+    assertThat(basis.ageOf(own, edition(3))).isEqualTo(MapBasis.Age.OUTDATED);
   }
 
   @Test
@@ -128,7 +172,7 @@ class MapEditionTest {
   @Test
   void aMapThatClashesWithTheRestOfAFileIsRefused() throws IOException {
     Path file = file("a", OLD);
-    Files.writeString(file, Files.readString(file).replace("t3", "b"));
+    Files.writeString(file, Files.readString(file).replace("r3", "b"));
     assertThatThrownBy(() -> ClusterFile.read(file).under(edition(1), file))
         .hasMessageContainingAll("the cluster's map 1", "two nodes have the id 'b'");
   }
@@ -139,16 +183,12 @@ class MapEditionTest {
       Path file = file("a", sites);
       ClusterFile expected =
           ClusterFile.read(
-              Files.writeString(
-                  file.resolveSibling("expected.yaml"), HEAD + NEW + "map_version: 4\n" + TAIL));
+              Files.writeString(file.resolveSibling("expected.yaml"), HEAD + NEW + TAIL));
       assertThat(new MapInFile(file).setMap(edition(4)))
           .usingCharset(UTF_8)
           .hasContent(HEAD + sites + TAIL);
       assertThat(ClusterFile.read(file)).isEqualTo(expected);
-      new MapInFile(file).setVersion(edition(15));
-      assertThat(Files.readString(file).split("\n", 2)[1])
-          .startsWith(HEAD.replace("origins:", "map_version: 15\norigins:"))
-          .endsWith(TAIL);
+      assertThat(Files.readString(file)).startsWith(HEAD).endsWith(TAIL);
     }
   }
 
@@ -156,7 +196,7 @@ class MapEditionTest {
   void anEditThatIsSavedDuringTheCommandIsNotOverwritten() throws IOException {
     MapInFile open = new MapInFile(file("a", OLD));
     Path file = file("a", NEW);
-    assertThatThrownBy(() -> open.setVersion(edition(1))).hasMessageContaining("edited meanwhile");
+    assertThatThrownBy(() -> open.setMap(edition(1))).hasMessageContaining("edited meanwhile");
     assertThat(Files.readString(file)).isEqualTo(HEAD + NEW + TAIL);
   }
 

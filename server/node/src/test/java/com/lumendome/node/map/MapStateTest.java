@@ -21,7 +21,7 @@ class MapStateTest {
   void ofTwoEditsOfOneMapTheSecondIsRefused() {
     MapState.propose(log, 1, "ann's", List.of()).join().orThrow();
     assertThatThrownBy(() -> MapState.propose(log, 1, "bo's", List.of()).join().orThrow())
-        .hasMessageContaining("an edit of map 0, but the cluster has map 1");
+        .hasMessageContaining("which has map 1 by now");
     assertThat(MapState.in(log).general().packed()).isEqualTo("ann's");
   }
 
