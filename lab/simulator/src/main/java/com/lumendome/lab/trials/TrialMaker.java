@@ -8,6 +8,7 @@ import com.lumendome.lab.heads.Temperament;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.link.WifiModel;
+import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.LinkConditions;
 import com.lumendome.lab.scenario.MachineSpread;
 import com.lumendome.lab.scenario.Scenario;
@@ -129,12 +130,8 @@ final class TrialMaker {
     }
     MachineMaker machines = new MachineMaker(seed, wild);
     Scenario scenario =
-        new Scenario(
-            "trial-" + seed,
+        scenario(
             seed,
-            DURATION_US,
-            1,
-            SHOWS,
             sites,
             viewers,
             machines.addSlowDisks(
@@ -181,7 +178,17 @@ final class TrialMaker {
         random.nextDouble(0.1, 1), wild ? 0 : 1.6 * scenario.viewers().size() / thinnestMbps);
   }
 
-  private static TraceSource head(int number) {
+  static Scenario scenario(
+      long seed,
+      List<Scenario.Site> sites,
+      List<Scenario.Viewer> viewers,
+      List<Fault> faults,
+      Scenario.Backend backend) {
+    return new Scenario(
+        "trial-" + seed, seed, DURATION_US, 1, SHOWS, sites, viewers, faults, backend);
+  }
+
+  static TraceSource head(int number) {
     return new SyntheticHead(
         Temperament.CONCERT, Fireworks.SHOWN, 1, number, 0, SHOW_SECONDS * 1_000_000L);
   }
