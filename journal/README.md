@@ -120,6 +120,7 @@ the fix, what was tried in vain, and its test.
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |
 | [The next target](next-target.md) | Origins limit it first, once a region is lost |
 | [A cushion of base layer](base-cushion.md) | An attempt against falling links, which was undone |
+| [One way to measure](one-way-to-measure.md) | Changes are judged by their rate of failures beside a baseline, on an edge that is wired as the real one is |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |

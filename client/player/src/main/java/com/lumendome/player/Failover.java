@@ -191,6 +191,10 @@ final class Failover {
     lastFailure = null;
   }
 
+  long triesHomeAtUs() {
+    return moves.triesHomeAtUs();
+  }
+
   void leave() {
     leaving = true;
   }

@@ -299,6 +299,11 @@ public final class Player {
     uploader.add(chunk);
   }
 
+  /** When a player that a fault has moved will next dial its home, or {@link Long#MAX_VALUE}. */
+  public long triesHomeAtUs() {
+    return failover.triesHomeAtUs();
+  }
+
   public int uploadsPending() {
     return uploader.pending();
   }

@@ -23,6 +23,10 @@ final class RetryTimer {
     return waitUs;
   }
 
+  long dueAtUs() {
+    return dueAtUs;
+  }
+
   boolean due(long nowUs) {
     return nowUs >= dueAtUs;
   }

@@ -47,6 +47,10 @@ final class VoluntaryMoves {
     return destination;
   }
 
+  long triesHomeAtUs() {
+    return placed ? Long.MAX_VALUE : homeTimer.dueAtUs();
+  }
+
   boolean isInvited() {
     return invited;
   }

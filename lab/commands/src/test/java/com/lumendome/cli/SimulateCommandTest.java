@@ -88,6 +88,13 @@ class SimulateCommandTest {
   void aSingleRandomScheduleKeepsItsRecord() {
     assertThat(lumen("simulate --random 1 --seed 4 --out @out")).isZero();
     assertThat(lumen("check @out/seed-4")).isZero();
+    assertThat(
+            lumen(
+                "simulate --schedules @out/seed-4/schedule.json --draws 2 --baseline @out/failures.json --out @again"))
+        .isZero();
+    assertThat(said.toString())
+        .containsPattern("all +2 +1\\s")
+        .containsPattern("stall in mid-play +0 +0");
   }
 
   @Test

@@ -10,7 +10,10 @@ import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.SimulatedConditions;
 import com.lumendome.lab.sim.Simulation;
 import com.lumendome.lab.sim.SimulationSettings;
+import com.lumendome.lab.trials.FailureCounts;
 import com.lumendome.lab.trials.Outcomes;
+import com.lumendome.lab.trials.Trial;
+import com.lumendome.lab.trials.TrialFile;
 import com.lumendome.lab.trials.Trials;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -110,15 +114,45 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Of the first random schedule. Default: ${DEFAULT-VALUE}.")
   long firstSeed = 0;
 
+  @Option(
+      names = "--tame",
+      description = "Takes only the even seeds, which are judged on deadlines.")
+  boolean tame;
+
+  @Option(
+      names = "--schedules",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "In place of a scenario: judges these saved schedules.")
+  List<Path> scheduleFiles = List.of();
+
+  @Option(
+      names = "--draws",
+      paramLabel = "K",
+      description = "Plays each schedule K times, with other jitter and loss.")
+  int draws = 1;
+
+  @Option(
+      names = "--baseline",
+      paramLabel = "FILE",
+      description = "The failures.json of earlier schedules, to compare failures by cause with.")
+  @Nullable Path baselineFile;
+
   @Override
   public Integer call() throws IOException {
     Policy policy = policies.policies().forSimulation(policyName);
     if (Files.exists(out) && !Files.isDirectory(out)) {
       throw new BadInputException("--out " + out + " is not a folder");
     }
-    if (schedules != null && scenarioFile == null) {
+    if (Stream.of(scenarioFile != null, schedules != null, !scheduleFiles.isEmpty())
+            .filter(it -> it)
+            .count()
+        != 1) {
+      throw new BadInputException("give either a scenario file or --random N, or --schedules");
+    }
+    if (scenarioFile == null) {
       refuse(
-          "with --random",
+          "with --random or --schedules",
           "--link-scale",
           "--cpu-share",
           "--cpu-slowdown",
@@ -129,24 +163,22 @@ final class SimulateCommand implements Callable<Integer> {
           "--steering",
           "--seeds",
           "--cluster");
-      return explore(policy, schedules);
+      return explore(policy);
     }
-    if (schedules == null && scenarioFile != null) {
-      refuse("with a scenario, which has its own seed", "--seed");
-      SimulationSettings settings =
-          new SimulationSettings(
-                  policy,
-                  linkScale,
-                  threads,
-                  SimulatedConditions.CALM
-                      .withCpuShare(cpuShare)
-                      .withCpuSlowdown(cpuSlowdown)
-                      .withShards(shards),
-                  List.of())
-              .withPackets(packets);
-      return play(variations.read(scenarioFile), settings);
-    }
-    throw new BadInputException("give either a scenario file or --random N");
+    refuse("with a scenario, which has its own seed", "--seed");
+    refuse("with a scenario", "--tame", "--draws", "--baseline");
+    SimulationSettings settings =
+        new SimulationSettings(
+                policy,
+                linkScale,
+                threads,
+                SimulatedConditions.CALM
+                    .withCpuShare(cpuShare)
+                    .withCpuSlowdown(cpuSlowdown)
+                    .withShards(shards),
+                List.of())
+            .withPackets(packets);
+    return play(variations.read(scenarioFile), settings);
   }
 
   private void refuse(String why, String... options) {
@@ -224,11 +256,25 @@ final class SimulateCommand implements Callable<Integer> {
         .reportingTo(done -> progress.show(done, scenario.durationUs() / 1_000_000));
   }
 
-  private int explore(Policy policy, int count) {
+  private int explore(Policy policy) throws IOException {
+    FailureCounts baseline = baselineFile == null ? null : FailureCounts.read(baselineFile);
+    List<Trial> saved = new ArrayList<>();
+    for (Path file : scheduleFiles) {
+      refuse("with --schedules", "--seed", "--tame");
+      saved.add(TrialFile.read(file));
+    }
+    int count = schedules == null ? saved.size() : schedules;
+    IntFunction<Trial> trials =
+        schedules == null
+            ? saved::get
+            : i -> Trial.of(tame ? ((firstSeed + 1) & ~1L) + 2L * i : firstSeed + i);
     Outcomes results;
     try (Progress progress = new Progress("Schedules")) {
-      results = new Trials(policy, out).run(firstSeed, count, done -> progress.show(done, count));
+      results =
+          new Trials(policy, out)
+              .run(count, trials, draws, done -> progress.show(done, (long) count * draws));
     }
+    console().println(results.counts().table(baseline));
     console().println(results.summary());
     return results.failures().isEmpty() ? ExitStatus.OK : ExitStatus.PROMISE_BROKEN;
   }

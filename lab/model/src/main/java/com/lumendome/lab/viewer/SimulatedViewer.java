@@ -268,7 +268,7 @@ public final class SimulatedViewer {
       long positionUs = atUs + playheadLeadUs;
       if (!lull.lastsThrough(ahead, atUs, positionUs, trace.poseAt(positionUs))
           || !headset.lensAt(positionUs).equals(lens)) {
-        return Math.min(leaveUs, atUs + link.bidDelayUs());
+        return Math.min(Math.min(leaveUs, player.triesHomeAtUs()), atUs + link.bidDelayUs());
       }
     }
   }

@@ -11,7 +11,9 @@ import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.Trace;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -69,14 +71,14 @@ final class Audience {
     private final SimulatedViewer viewer;
     private final Cheat cheat;
     private final Scenario.Viewer row;
-    private final SplittableRandom linkSeeds;
+    private final String player;
+    private final Map<String, SplittableRandom> linkSeedsBySite = new HashMap<>();
     private long alarmUs = SimulatedViewer.NEVER;
 
     Guest(Scenario.Viewer row, String player, Cheat cheat) {
       this.cheat = cheat;
       this.row = row;
-      linkSeeds =
-          new SplittableRandom(world.scenario().seed() << Integer.SIZE ^ player.hashCode()).split();
+      this.player = player;
       SimulationSettings settings = world.settings();
       PhantomShow show = world.show(row.show());
       Trace trace = world.assets().trace(row.trace());
@@ -134,6 +136,8 @@ final class Audience {
             delivery);
       }
       long oneWayUs = Math.max(world.delayUs(), scenario.roundTripUs(row, site) / 2);
+      SplittableRandom linkSeeds =
+          linkSeedsBySite.computeIfAbsent(site, _ -> world.chanceOf(player + " to " + site));
       return new PacketCarrier(
           world.edge(site),
           world.host(site),

@@ -24,6 +24,7 @@ final class Host implements Peers {
   private final Outages outages;
   private final DiskQueue disk;
   private final SplittableRandom random;
+  private final MessageChance chance;
   private final List<Fault> met = new ArrayList<>();
 
   /** What arrived while the process was frozen. */
@@ -51,6 +52,7 @@ final class Host implements Peers {
     this.cluster = cluster;
     this.program = program;
     this.random = random;
+    chance = new MessageChance(random.nextLong());
     outages = new Outages(faults);
     disk = new DiskQueue(faults);
     clock = NodeClock.random(random, cluster.weather().maxDrift());
@@ -149,13 +151,7 @@ final class Host implements Peers {
 
   @Override
   public void send(String node, byte[] message) {
-    cluster.send(this, node, message, random);
-  }
-
-  /** For a part whose messages leave the delays and losses of the node's others as they were. */
-  Peers withOwnLuck(long seed) {
-    SplittableRandom own = new SplittableRandom(seed);
-    return (node, message) -> cluster.send(this, node, message, own);
+    cluster.send(this, node, message, chance.of(node, message, lane.nowUs()));
   }
 
   /** From other nodes, since the scenario began. */

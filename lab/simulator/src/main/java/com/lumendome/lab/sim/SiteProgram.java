@@ -3,18 +3,17 @@ package com.lumendome.lab.sim;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
+import com.lumendome.edge.server.SiteAssembly;
+import com.lumendome.edge.server.SiteSurroundings;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
 import com.lumendome.edge.site.ShardRunner;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.lease.LinkLease;
 import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.WirePlan;
 import com.lumendome.edge.site.load.PortRule;
-import com.lumendome.edge.steering.Reach;
-import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
@@ -26,7 +25,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.fill.Urgency;
 import com.lumendome.node.fleet.FleetGossip;
 import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.fleet.HeldShows;
 import com.lumendome.node.fleet.Router;
 import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteMessage;
@@ -34,10 +32,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -131,8 +126,10 @@ final class SiteProgram implements Program, SiteLog {
   @Override
   public PeerMachine start(Host host) {
     Scenario scenario = world.scenario();
-    Map<String, String> neighbors = new LinkedHashMap<>();
-    spec.neighbors().forEach(id -> neighbors.put(id, World.addressOf(id)));
+    FleetMap map = scenario.fleetMap();
+    SiteSurroundings surroundings =
+        new SiteSurroundings(
+            spec.id(), map, World::addressOf, scenario.steering(), spec.maxGuests());
     SiteConfig config =
         new SiteConfig(
             spec.id(),
@@ -140,7 +137,7 @@ final class SiteProgram implements Program, SiteLog {
             linkMbps * 1e6 / 8,
             Bitrates.FULL_SIZE.times(scenario.byteScaleOf(spec)),
             spec.capacity(),
-            neighbors,
+            surroundings.neighborUrls(),
             world.seatMap(),
             scenario.backend().traceStores());
     log = runFolder == null ? null : openLog(runFolder, config);
@@ -156,7 +153,7 @@ final class SiteProgram implements Program, SiteLog {
           .forEach(show -> disk.warm(world.show(show)));
     }
     cache = new SimulatedCache(world, spec, host, disk);
-    cache.machine().useShare(() -> config.wireBytesPerSecond() / Math.max(1, viewers));
+
     starts.add(new GrantTimes(spec.id()));
     site =
         new Site(
@@ -168,16 +165,17 @@ final class SiteProgram implements Program, SiteLog {
                 world.settings().policy().allocator(),
                 ShardRunner.inTurn(shards())),
             host.clockUs());
-    site.useLink(lease(config, host));
-    site.sitesOfMachines(scenario.fleetMap()::siteOf);
-    site.siblings(spec.machines().without(spec.id()));
-    Map<String, Reach.Entry> entries = new HashMap<>();
-    scenario
-        .sites()
-        .forEach(
-            it -> entries.put(it.id(), new Reach.Entry(World.addressOf(it.id()), it.neighbors())));
-    site.steer(new SteeringConfig(scenario.steering(), spec.maxGuests(), new Reach(entries)));
-    site.refuges(scenario.fleetMap().refugesOf(spec.id()), World::addressOf);
+    FleetGossip gossip = new FleetGossip(spec.id(), map, host, host.clockUs());
+    router = new Router(map, gossip);
+    SiteAssembly assembly =
+        new SiteAssembly(
+            config,
+            new SiteAssembly.Parts(site, cache.machine(), gossip, () -> viewers),
+            new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity()),
+            surroundings,
+            host,
+            host.clockUs());
+    followEdits(assembly, surroundings, host);
     SimulatedConditions conditions = world.settings().weather();
     cpu =
         new EdgeCpu(
@@ -188,23 +186,11 @@ final class SiteProgram implements Program, SiteLog {
                 ? CpuCosts.ofEdge(spec.capacity(), spec.cores().getAsInt())
                     .times(conditions.cpuSlowdown())
                 : CpuCosts.writing(linkMbps * conditions.cpuShare()));
-    PeerMachine machine = cache.beside(driver(site, cpu, host));
-    boolean gossips =
-        scenario.backend().routed() || Double.isFinite(scenario.backend().originLink().mbps());
-    return gossips ? withFrontDoor(machine, cache, host) : machine;
+    return assembly.machine(cache.beside(driver(site, cpu, host)));
   }
 
   /** It starts on the map of that moment, and follows the later ones. */
-  private LinkLease lease(SiteConfig config, Host host) {
-    LinkTerms first = new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity());
-    LinkLease lease =
-        new LinkLease(
-            spec.id(),
-            config.incarnation(),
-            first,
-            config.seats(),
-            host.withOwnLuck(config.incarnation()),
-            host.clockUs());
+  private void followEdits(SiteAssembly assembly, SiteSurroundings surroundings, Host host) {
     for (MapEdit edit : world.settings().weather().mapEdits()) {
       if (edit.machine().equals(spec.id())) {
         LinkTerms terms =
@@ -213,26 +199,9 @@ final class SiteProgram implements Program, SiteLog {
                 wireBytesPerSecond() * edit.linkShare(),
                 edit.capacity(),
                 (int) Math.ceil(spec.capacity() * edit.linkShare()));
-        host.runAt(edit.atUs(), () -> lease.follow(terms));
+        host.runAt(edit.atUs(), () -> assembly.follow(terms, surroundings));
       }
     }
-    return lease;
-  }
-
-  /** Only for routed viewers or narrow origins, since its messages would change all other draws. */
-  private PeerMachine withFrontDoor(PeerMachine machine, SimulatedCache held, Host host) {
-    FleetMap map = world.scenario().fleetMap();
-    FleetGossip gossip = new FleetGossip(spec.id(), map, host, host.clockUs());
-    router = new Router(map, gossip);
-    held.machine().useSharesOnDisk(gossip::baseShareOnDisk);
-    return gossip.beside(
-        machine,
-        site()::load,
-        nowUs ->
-            HeldShows.of(
-                held.machine().sharpShares(),
-                held.machine().keptBaseShares(),
-                site().watchedShows(nowUs)));
   }
 
   SiteMessage.Directions direct(String near, Digest show) {

@@ -37,7 +37,6 @@ final class World {
   private final Engine engine;
   private final Cluster cluster;
   private final HistoryProgram history;
-  private final SplittableRandom random;
   private final Map<String, List<Fault>> faults;
   private final Map<String, PhantomShow> shows = new LinkedHashMap<>();
   private final Map<Digest, PhantomShow> published = new HashMap<>();
@@ -53,7 +52,7 @@ final class World {
     this.settings = settings;
     this.assets = assets;
     cluster = new Cluster(settings.weather());
-    random = new SplittableRandom(scenario.seed());
+
     faults = scenario.faults().stream().collect(groupingBy(Fault::target));
     for (Scenario.Show show : scenario.shows()) {
       shows.put(show.id(), assets.show(scenario, show));
@@ -116,6 +115,11 @@ final class World {
 
   Map<Digest, PhantomShow> published() {
     return published;
+  }
+
+  /** A stream of chance that follows from the scenario's seed and this name, and nothing else. */
+  SplittableRandom chanceOf(String name) {
+    return new SplittableRandom(scenario.seed() << Integer.SIZE ^ name.hashCode()).split();
   }
 
   Host host(String name) {
@@ -197,7 +201,7 @@ final class World {
 
   private void add(String name, Program program, Lane lane, long bootUs) {
     List<Fault> own = faults.getOrDefault(name, List.of());
-    Host host = new Host(name, lane, cluster, program, own, random.split());
+    Host host = new Host(name, lane, cluster, program, own, chanceOf(name));
     cluster.add(host);
     host.bootAt(bootUs);
   }

@@ -34,13 +34,12 @@ final class MachineMaker {
     this.wild = wild;
   }
 
-  /** A tame trial's origins are narrow only if it has {@code narrowFor} viewers, and not 0. */
-  Scenario.Backend equip(Scenario.Backend backend, int narrowFor) {
+  Scenario.Backend equip(Scenario.Backend backend, int viewers) {
     long rttUs = random.nextInt(3) == 0 ? random.nextLong(wild ? 400_000 : 150_001) : 0;
     double mbps = wild && random.nextInt(4) == 0 ? random.nextInt(5, 200) : OriginLink.NEAR.mbps();
-    if (!wild && narrowFor > 0 && rates.nextInt(3) == 0) {
+    if (!wild && rates.nextInt(3) == 0) {
       // Either origin may fail, so each carries the base layers alone.
-      mbps = LEAST_MBPS + narrowFor * BASE_MBPS * 1.3 * Math.pow(2, rates.nextDouble(3));
+      mbps = LEAST_MBPS + viewers * BASE_MBPS * 1.3 * Math.pow(2, rates.nextDouble(3));
     }
     return new Scenario.Backend(
         backend.registrarGroups(),

@@ -9,7 +9,7 @@ import java.util.SplittableRandom;
 
 /** Draws edits of the map, from a stream of its own so that a seed keeps its faults. */
 final class MapEditMaker {
-  /** Tests and the journal name lower seeds, whose schedules must stay as they are. */
+  /** Lower seeds have no edits. */
   static final long FIRST_SEED = 2_000_000_000L;
 
   /** A node looks for an edit once a second. */

@@ -5,9 +5,11 @@ import static com.lumendome.node.ops.Table.cell;
 import com.lumendome.check.Tally;
 import com.lumendome.lab.report.SteeringTally;
 import com.lumendome.node.ops.Table;
+import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +20,8 @@ public final class Outcomes {
 
   private final String policy;
   private final Map<String, Tally> judged = new LinkedHashMap<>();
-  private final SortedMap<Long, String> failures = new TreeMap<>();
+  private final SortedMap<String, String> failures = new TreeMap<>();
+  private final SortedMap<String, Set<FailureCause>> causes = new TreeMap<>();
   private int trials;
   private int wild;
   private long faults;
@@ -29,12 +32,15 @@ public final class Outcomes {
   /**
    * How one trial went.
    *
+   * @param file where its schedule is kept, if it is
    * @param promises empty if the simulation itself broke down
    * @param objections empty if it passed
    * @param steering null if the simulation broke down
    */
   record Outcome(
       Trial trial,
+      int draw,
+      Path file,
       Map<String, Tally> promises,
       List<String> objections,
       SteeringTally.@Nullable Figures steering) {}
@@ -51,6 +57,10 @@ public final class Outcomes {
   /** Each promise's counts, over the trials that were judged on it. */
   public Map<String, Tally> judged() {
     return judged;
+  }
+
+  public FailureCounts counts() {
+    return new FailureCounts(trials, trials - wild, causes);
   }
 
   public String summary() {
@@ -94,12 +104,13 @@ public final class Outcomes {
               }
             });
     if (!outcome.objections().isEmpty()) {
-      long seed = trial.scenario().seed();
+      String play = trial.scenario().seed() + "/" + outcome.draw();
+      causes.put(play, trial.causes(outcome.promises(), outcome.objections()));
       failures.put(
-          seed,
-          "Failed: lumen simulate --random 1 --seed %d%s --out DIR\n  %s\n"
+          play,
+          "Failed: lumen simulate --schedules %s%s --out DIR\n  %s\n"
               .formatted(
-                  seed,
+                  outcome.file(),
                   policy.equals("lumen") ? "" : " --policy " + policy,
                   String.join("\n  ", outcome.objections())));
     }

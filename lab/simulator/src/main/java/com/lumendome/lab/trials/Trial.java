@@ -1,13 +1,18 @@
 package com.lumendome.lab.trials;
 
+import com.lumendome.check.Tally;
+import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.SimulatedConditions;
 import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.SimulationSettings;
 import com.lumendome.lab.sim.ViewerAction;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * A small scenario with random faults, all of which follows from its seed.
@@ -32,6 +37,35 @@ public record Trial(
             .withMapEdits(MapEditMaker.draw(seed, trial.scenario, trial.wild)),
         trial.antics,
         trial.wild);
+  }
+
+  /** The same schedule with other jitter and loss. Draw 0 is its own. */
+  Trial drawn(int draw) {
+    return with(scenario.seed() + draw, scenario.backend());
+  }
+
+  Trial with(long seed, Scenario.Backend backend) {
+    return new Trial(
+        TrialMaker.scenario(seed, scenario.sites(), scenario.viewers(), scenario.faults(), backend),
+        weather,
+        antics,
+        wild);
+  }
+
+  Simulation simulation(Policy policy, Assets assets) {
+    return new Simulation(scenario, new SimulationSettings(policy, 1, 1, weather, antics), assets);
+  }
+
+  /** Why a play with objections failed. */
+  Set<FailureCause> causes(Map<String, Tally> promises, List<String> objections) {
+    Set<FailureCause> causes = EnumSet.noneOf(FailureCause.class);
+    for (String objection : objections) {
+      String promise = objection.replaceFirst("(?s):.*", "");
+      Tally tally = promises.get(promise);
+      causes.addAll(
+          tally == null ? Set.of(FailureCause.OTHER) : FailureCause.of(promise, tally, scenario));
+    }
+    return causes;
   }
 
   boolean isJudgedOn(String promise) {
@@ -67,32 +101,5 @@ public record Trial(
       objections.add("steering moved one viewer " + moves + " times");
     }
     return objections;
-  }
-
-  /** Everything that was drawn, a line each. */
-  public List<String> description() {
-    return Stream.of(
-            List.of(wild ? "wild: judged on safety only" : "tame: judged on every promise"),
-            List.of(weather, scenario.backend()),
-            scenario.sites(),
-            scenario.viewers().stream().map(Trial::describe).toList(),
-            scenario.faults(),
-            antics)
-        .flatMap(List::stream)
-        .map(Object::toString)
-        .toList();
-  }
-
-  private static String describe(Scenario.Viewer viewer) {
-    return "Viewer[id=%s, site=%s, show=%s, joinUs=%d, watchUs=%d, linkMbps=%s, rttUs=%d, %s]"
-        .formatted(
-            viewer.id(),
-            viewer.site(),
-            viewer.show(),
-            viewer.joinUs(),
-            viewer.watchUs(),
-            viewer.linkMbps(),
-            viewer.rttUs(),
-            viewer.conditions());
   }
 }

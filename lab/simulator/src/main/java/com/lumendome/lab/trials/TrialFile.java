@@ -82,7 +82,16 @@ public final class TrialFile {
 
     Scenario.Viewer viewer() {
       return new Scenario.Viewer(
-          id, site, show, joinUs, startUs, watchUs, linkMbps, rttUs, TrialMaker.head(head), conditions);
+          id,
+          site,
+          show,
+          joinUs,
+          startUs,
+          watchUs,
+          linkMbps,
+          rttUs,
+          TrialMaker.head(head),
+          conditions);
     }
   }
 

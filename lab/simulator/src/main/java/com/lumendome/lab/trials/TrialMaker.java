@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Draws one trial's cluster and crowd. They are small, so that thousands of trials are cheap. */
@@ -44,10 +43,6 @@ final class TrialMaker {
    */
   private static final int VIEWERS_A_CORE = 1_600;
 
-  // The limits of a tame trial in release 0.4.0: on its cores, and on a storm's early dropouts.
-  private static final double FORMER_SLOWDOWN = 40;
-  private static final int FORMER_DROPOUT_MS = 160;
-
   private static final List<Scenario.Show> SHOWS =
       List.of(
           new Scenario.Show(
@@ -63,12 +58,6 @@ final class TrialMaker {
   private final SplittableRandom random;
   private final SplittableRandom links;
   private final SplittableRandom strains;
-
-  /** Seeds whose schedules stay as release 0.3.0 drew them, since 40 of them failed there. */
-  private final boolean asReleased;
-
-  /** Seeds that keep the limits of release 0.4.0, since tests and the journal name some of them. */
-  private final boolean formerLimits;
 
   /** Of each edge. */
   private final int shards;
@@ -92,21 +81,14 @@ final class TrialMaker {
     random = new SplittableRandom(seed).split();
     links = new SplittableRandom(~seed).split();
     strains = new SplittableRandom(Long.reverse(seed)).split();
-    asReleased = seed >= 500_000 && seed < 510_000;
-    formerLimits = seed >= 500_000 && seed < 10_000_000;
-    // Tests and the journal name the first seeds too, and those from 71 to 75 million.
-    boolean named = formerLimits || seed < 1_000 || (seed >= 71_000_000 && seed < 75_000_000);
-    shards = named ? 1 : 1 + Math.floorMod(seed, 5);
-    regional = !named && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
+    // The first thousand are plain, and so the cheapest.
+    boolean plain = seed < 1_000;
+    shards = plain ? 1 : 1 + Math.floorMod(seed, 5);
+    regional = !plain && !stormy && new SplittableRandom(seed * 31 + 7).nextInt(4) == 0;
     SplittableRandom machines = new SplittableRandom(seed * 131 + 3);
-    edges = !named && !regional && machines.nextInt(5) < 2 ? machines : null;
+    edges = !plain && !regional && machines.nextInt(5) < 2 ? machines : null;
     crowded = strained(4);
-    lopsided =
-        !asReleased
-            && !regional
-            && !stormy
-            && !crowded
-            && new SplittableRandom(-seed).nextInt(6) == 0;
+    lopsided = !regional && !stormy && !crowded && new SplittableRandom(-seed).nextInt(6) == 0;
   }
 
   Trial make() {
@@ -142,7 +124,7 @@ final class TrialMaker {
                         : regional ? faults.withTameBackend() : faults.tame(),
                 sites,
                 backend),
-            machines.equip(backend, formerLimits ? 0 : viewers.size()));
+            machines.equip(backend, viewers.size()));
     SimulatedConditions weather =
         wild
             ? new SimulatedConditions(
@@ -159,8 +141,8 @@ final class TrialMaker {
     List<ViewerAction> antics = wild ? antics(viewers) : List.of();
     if (oneCore) {
       double coresForAll = strains.nextDouble(0.1, wild ? 4 : 0.5);
-      double most = formerLimits && !wild ? FORMER_SLOWDOWN : 1_000;
-      double slowdown = Math.min(coresForAll * VIEWERS_A_CORE / viewers.size(), most);
+
+      double slowdown = Math.min(coresForAll * VIEWERS_A_CORE / viewers.size(), 1_000);
       return new Trial(scenario, weather.withCpuSlowdown(slowdown), antics, wild);
     }
     return new Trial(
@@ -261,9 +243,7 @@ final class TrialMaker {
 
   /** A tame link loses up to 1% of packets, or drops out for up to 300 ms. */
   private LinkConditions conditions() {
-    if (stormy && asReleased) {
-      return LinkConditions.CLEAN;
-    }
+
     return switch (links.nextInt(8)) {
       case 0 -> new LinkConditions(links.nextDouble(wild ? 10 : 1), null);
       case 1 -> new LinkConditions(wild ? links.nextDouble(2) : 0, wifi());
@@ -272,18 +252,12 @@ final class TrialMaker {
   }
 
   private LinkTrace wifi() {
-    LinkTrace trace =
-        WifiModel.trace(
-            DURATION_US,
-            () -> links.nextDouble(wild ? 1 : 10, 100),
-            wild ? 4 : 10,
-            () -> links.nextDouble(100, wild ? 3_000 : 300),
-            links);
-    long outMs =
-        LongStream.range(0, Scenario.STARTUP_US / 1_000)
-            .filter(ms -> trace.drops(ms * 1_000))
-            .count();
-    return formerLimits && stormy && outMs > FORMER_DROPOUT_MS ? wifi() : trace;
+    return WifiModel.trace(
+        DURATION_US,
+        () -> links.nextDouble(wild ? 1 : 10, 100),
+        wild ? 4 : 10,
+        () -> links.nextDouble(100, wild ? 3_000 : 300),
+        links);
   }
 
   /** Each is done by a different viewer, and only by one with a single player that stays. */
@@ -302,7 +276,7 @@ final class TrialMaker {
   }
 
   private boolean strained(int oneIn) {
-    return !asReleased && strains.nextInt(oneIn) == 0;
+    return strains.nextInt(oneIn) == 0;
   }
 
   private boolean oneIn(int n) {

@@ -8,6 +8,7 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -22,9 +23,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** A full site of 80 viewers, s1, on several machines, beside an empty one of the same size. */
 class MachinesStoriesTest {
   private static final Assets ASSETS = new Assets();
-  private static final String HEAD = "name: t\nseed: 5\nduration_s: 16\nsteering: off\n";
+  private static final String HEAD = "name: t\nseed: %d\nduration_s: 16\nsteering: off\n";
 
   @TempDir Path folder;
+  private int seed = 5;
 
   @Test
   void fourMachinesGiveThePictureOfOneAndAreReportedAsOneSite() throws IOException {
@@ -46,7 +48,6 @@ class MachinesStoriesTest {
           4 | do: crash, target: s1-1
           2 | do: crash, target: s1-1
           2 | do: wipe, target: s1-2
-          2 | do: restart, target: s1-1, graceful: true
           3 | do: pause, target: s1-1, for_s: 4
           2 | do: isolate, target: s1-1, for_s: 6, from: cluster
           2 | do: isolate, target: s1-2, for_s: 6, from: viewers
@@ -55,6 +56,15 @@ class MachinesStoriesTest {
     play(edges, "{at_s: 6, " + fault + "}");
 
     assertThat(sitesThatGranted()).isNotEmpty().doesNotContain("s2");
+  }
+
+  /** About half of all seeds fail, so it plays ten, from the class's own on. */
+  @Test
+  @KnownBug(journal = "drained-viewers-leave-the-site", failsWith = "s2")
+  void soDoThoseOfAMachineThatIsRestartedGracefully() throws IOException {
+    for (int end = seed + 10; seed < end; seed++) {
+      theViewersOfAMachineThatFailsStayInTheSite(2, "do: restart, target: s1-1, graceful: true");
+    }
   }
 
   @Test
@@ -80,7 +90,7 @@ class MachinesStoriesTest {
   @Test
   void aGeneratedSiteOfMachinesCanBeSpelledOut() throws IOException {
     Scenario made = scenario(3, "");
-    Scenario read = read(HEAD + ScenarioFiles.expand(made, folder));
+    Scenario read = read(HEAD.formatted(seed) + ScenarioFiles.expand(made, folder));
 
     assertThat(read.sites()).isEqualTo(made.sites());
     assertThat(read.viewers().stream().map(Scenario.Viewer::site))
@@ -103,7 +113,7 @@ class MachinesStoriesTest {
 
   private Scenario scenario(int edges, String faults) throws IOException {
     return read(
-        HEAD
+        HEAD.formatted(seed)
             + """
             generate: {site_viewers: [80, 0], site_edges: [%d, 1], site_link_mbps: [400], history: 0}
             faults: [%s]

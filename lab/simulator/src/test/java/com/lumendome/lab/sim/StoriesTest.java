@@ -24,6 +24,8 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults that take a whole cluster to show, each played by the production state machines. */
 class StoriesTest {
@@ -113,15 +115,19 @@ class StoriesTest {
     assertThat(report.promises().get("order").violations()).isZero();
   }
 
-  @Test
-  void aViewerPausesPastItsLeaseAndGoesOnWithNoGap() throws IOException {
+  /** Its still picture is sharpened first, which takes longer where the link is full. */
+  @ParameterizedTest
+  @CsvSource({"40, 6.2", "4, 8"})
+  void aViewerPausesPastItsLeaseAndGoesOnWithNoGap(int capacity, double sharpByS)
+      throws IOException {
     playWithNoStall(
         new Story(25)
+            .admitting(capacity)
             .viewers(4, "A")
             .then(new ViewerAction(ViewerAction.Kind.PAUSES, "a0", us(6), us(12))));
 
     assertThat(lines(folder, "a0", "grant"))
-        .noneMatch(grant -> grant.atS() > 6.2 && grant.atS() < 18)
+        .noneMatch(grant -> grant.atS() > sharpByS && grant.atS() < 18)
         .anyMatch(grant -> grant.atS() > 18 && grant.atS() < 18.5);
     assertThat(lines(folder, "a0", "play")).hasSize(11);
   }

@@ -4,17 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
-import com.lumendome.media.Grid;
 import com.lumendome.node.files.Folders;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,7 +83,7 @@ class LateStartsTest {
    * each.
    */
   private int lateDraws(long seed, int draws, boolean statedRate) throws IOException {
-    Trial trial = Trial.of(seed);
+    Trial trial = SavedTrials.named(seed);
     Scenario own = trial.scenario();
     OriginLink link = own.backend().originLink();
     Scenario.Backend backend =
@@ -96,13 +92,16 @@ class LateStartsTest {
             own.backend().traceGroups(),
             own.backend().cache(),
             new OriginLink(link.rttUs(), link.mbps(), statedRate));
-    Assets assets = new Assets();
+
     int late = 0;
     for (int draw = 0; draw < draws; draw++) {
       Path record = folder.resolve(seed + "-" + draw);
-      Simulation.Checked result = Draws.of(trial, draw, backend, assets).check(record);
+      Simulation.Checked result = SavedTrials.play(trial.with(seed, backend), draw, record);
       List<String> objections = trial.objections(result);
-      assertThat(objections).as("seed %d, draw %d", seed, draw).allMatch(it -> isAtAStart(it, own));
+
+      assertThat(trial.causes(result.verdict().promises(), objections))
+          .as("seed %d, draw %d", seed, draw)
+          .allMatch(FailureCause::isLateStart);
       assertThat(result.verdict().promises().get("base_deadline").violations())
           .as("seed %d, draw %d", seed, draw)
           .isLessThanOrEqualTo(2);
@@ -110,19 +109,5 @@ class LateStartsTest {
       Folders.delete(record);
     }
     return late;
-  }
-
-  /** Whether it is about one of a viewer's first two segments. */
-  private static boolean isAtAStart(String objection, Scenario scenario) {
-    Matcher late =
-        Pattern.compile("base_deadline: broken: (\\S+) waited .* due at ([0-9]+),.*")
-            .matcher(objection);
-    return late.matches()
-        && scenario.viewers().stream()
-            .filter(viewer -> viewer.id().equals(late.group(1)))
-            .anyMatch(
-                viewer ->
-                    Long.parseLong(late.group(2))
-                        <= viewer.joinUs() + Scenario.STARTUP_US + Grid.SEGMENT_US);
   }
 }

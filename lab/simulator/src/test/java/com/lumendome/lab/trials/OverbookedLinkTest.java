@@ -2,8 +2,6 @@ package com.lumendome.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.lab.sim.Assets;
-import com.lumendome.lab.sim.Simulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -13,9 +11,8 @@ import org.junit.jupiter.api.io.TempDir;
 class OverbookedLinkTest {
   @Test
   void theMachinesPromiseNoMoreThanTheLinkCarries(@TempDir Path folder) throws IOException {
-    Trial trial = Trial.of(2_900_002_027L);
-    Simulation drawn = Draws.of(trial, 0, trial.scenario().backend(), new Assets());
+    Trial trial = SavedTrials.named(2_900_002_027L);
 
-    assertThat(trial.objections(drawn.check(folder))).isEmpty();
+    assertThat(trial.objections(SavedTrials.play(trial, 0, folder))).isEmpty();
   }
 }

@@ -2,8 +2,6 @@ package com.lumendome.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.lab.sim.Assets;
-import com.lumendome.lab.sim.Simulation;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,12 +18,13 @@ class SecondFaultTest {
   @ValueSource(longs = {140_005_790, 510_000_154})
   @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "base_deadline: broken")
   void nobodyStalls(long seed, @TempDir Path folder) throws IOException {
-    Trial trial = Trial.of(seed);
-    Assets assets = new Assets();
+    Trial trial = SavedTrials.named(seed);
 
     for (int draw = 0; draw < DRAWS; draw++) {
-      Simulation drawn = Draws.of(trial, draw, trial.scenario().backend(), assets);
-      assertThat(trial.objections(drawn.check(folder))).as("draw %d", draw).isEmpty();
+
+      assertThat(trial.objections(SavedTrials.play(trial, draw, folder)))
+          .as("draw %d", draw)
+          .isEmpty();
     }
   }
 }

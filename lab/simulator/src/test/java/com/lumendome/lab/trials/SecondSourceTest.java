@@ -2,7 +2,7 @@ package com.lumendome.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.lab.policy.LumenPolicy;
+import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,7 +12,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SecondSourceTest {
   @ParameterizedTest
   @ValueSource(longs = {138, 9_100_152})
-  void theBusySiteServesTheViewerWithinThreeSeconds(long seed, @TempDir Path folder) {
-    assertThat(new Trials(new LumenPolicy(), folder).run(seed, 1, _ -> {}).failures()).isEmpty();
+  void theBusySiteServesTheViewerWithinThreeSeconds(long seed, @TempDir Path folder)
+      throws IOException {
+    Trial trial = SavedTrials.named(seed);
+
+    assertThat(trial.objections(SavedTrials.play(trial, 0, folder))).isEmpty();
   }
 }

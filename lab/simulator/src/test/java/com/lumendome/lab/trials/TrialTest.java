@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.check.Tally;
 import com.lumendome.check.Verdict;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Simulation.Checked;
 import com.lumendome.lab.sim.Story;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -39,6 +43,29 @@ class TrialTest {
     Verdict broken = verdict("one_site", new Tally(100, 1, 0, 0, List.of("held"), List.of()));
     assertThat(WILD.objections(new Checked(real.report(), broken, List.of(), 100)))
         .containsExactly("one_site: held");
+  }
+
+  @Test
+  void aLateStartIsCountedApartFromAStallInMidPlay() {
+    Scenario scenario = TAME.scenario();
+    Scenario.Viewer viewer = scenario.viewers().getFirst();
+    LongFunction<List<String>> lateAt =
+        us ->
+            List.of(
+                "broken: %s waited 0.1 s for segment 3, due at %d, whose"
+                    .formatted(viewer.id(), viewer.joinUs() + us));
+    BiFunction<Integer, Long, Set<FailureCause>> causes =
+        (violations, us) ->
+            FailureCause.of(
+                "base_deadline",
+                new Tally(9, violations, 0, 0, lateAt.apply(us), List.of()),
+                scenario);
+
+    assertThat(causes.apply(1, 3_000_000L)).singleElement().matches(FailureCause::isLateStart);
+    assertThat(causes.apply(1, 3_000_001L)).containsExactly(FailureCause.STALL);
+    assertThat(causes.apply(2, 3_000_000L)).as("one has no example").contains(FailureCause.STALL);
+    assertThat(FailureCause.of("traces", UNDECIDED, scenario))
+        .containsExactly(FailureCause.UNDECIDED);
   }
 
   private static Verdict verdict(String promise, Tally tally) {

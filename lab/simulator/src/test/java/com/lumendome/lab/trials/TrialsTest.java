@@ -8,8 +8,12 @@ import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.player.predict.Predictor;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -29,7 +33,7 @@ class TrialsTest {
     assertThat(outcomes.judged().values()).hasSize(7).allMatch(tally -> tally.checked() > 100);
     assertThat(outcomes.summary())
         .containsPattern("[1-9]\\d+ from host to host, and [1-9]\\d+ to a neighbor's neighbor");
-    assertThat(folder).isEmptyDirectory();
+    assertThat(folder.toFile().list()).containsExactly(FailureCounts.FILE);
   }
 
   @Test
@@ -64,9 +68,10 @@ class TrialsTest {
 
   /** The viewer's only hope is a site that crashes just before it is asked, and then returns. */
   @Test
-  void anAskThatMeetsACrashedSiteIsRepeatedUntilThatResetsIt() {
-    assertThat(new Trials(new LumenPolicy(), folder).run(8_005_682, 1, _ -> {}).failures())
-        .isEmpty();
+  void anAskThatMeetsACrashedSiteIsRepeatedUntilThatResetsIt() throws IOException {
+    Trial trial = SavedTrials.named(8_005_682);
+
+    assertThat(trial.objections(SavedTrials.play(trial, 0, folder))).isEmpty();
   }
 
   @Test
@@ -82,14 +87,33 @@ class TrialsTest {
   }
 
   @Test
-  void aFailureKeepsItsScheduleAndNamesTheCommandThatReplaysIt() {
+  void aFailureKeepsItsScheduleAndNamesTheCommandThatReplaysIt() throws IOException {
     Outcomes outcomes = new Trials(new Broken(), folder).run(7, 2, _ -> {});
 
     assertThat(outcomes.failures()).hasSize(2);
     assertThat(outcomes.summary())
-        .contains("lumen simulate --random 1 --seed 8 --policy broken --out DIR", "no predictor")
+        .contains(
+            "lumen simulate --schedules %s --policy broken --out DIR"
+                .formatted(folder.resolve("seed-8/schedule.json")),
+            "no predictor")
         .endsWith("2 failed.");
-    assertThat(folder.resolve("seed-8/trial.txt")).content().contains("tame", "Site[id=s1");
+    assertThat(TrialFile.read(folder.resolve("seed-8/schedule.json"))).isEqualTo(Trial.of(8));
+    assertThat(FailureCounts.read(folder.resolve(FailureCounts.FILE)))
+        .isEqualTo(
+            new FailureCounts(
+                2,
+                1,
+                new TreeMap<>(
+                    Map.of("7/0", Set.of(FailureCause.OTHER), "8/0", Set.of(FailureCause.OTHER)))));
+  }
+
+  @Test
+  void aScheduleComesBackFromItsFileAsItWas() throws IOException {
+    for (long seed = MapEditMaker.FIRST_SEED; seed < MapEditMaker.FIRST_SEED + 100; seed++) {
+      TrialFile.write(Trial.of(seed), folder.resolve("schedule.json"));
+
+      assertThat(TrialFile.read(folder.resolve("schedule.json"))).isEqualTo(Trial.of(seed));
+    }
   }
 
   private static final class Broken implements Policy {

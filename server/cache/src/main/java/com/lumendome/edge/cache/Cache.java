@@ -1,6 +1,7 @@
 package com.lumendome.edge.cache;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
+import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * TileSource} for the site's thread, and gives futures to other sites and the operator, which fail
  * with a {@link Refusal}.
  */
-public final class Cache implements TileSource, AutoCloseable {
+public final class Cache implements TileSource, SiteCache, AutoCloseable {
   /** Enough for the writes that are queued, unless a disk hangs. */
   private static final long CLOSE_WAIT_US = 2_000_000;
 
@@ -102,12 +103,12 @@ public final class Cache implements TileSource, AutoCloseable {
         });
   }
 
-  /** See {@link CacheMachine#useSharesOnDisk}. It is asked on the cache's thread. */
+  @Override
   public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
     thread.execute(() -> machine.useSharesOnDisk(shareOnDisk));
   }
 
-  /** Sets how to learn one viewer's share of the link, which decides how few make a crowd. */
+  @Override
   public void useShare(DoubleSupplier bytesPerSecond) {
     thread.execute(() -> machine.useShare(bytesPerSecond));
   }
@@ -197,12 +198,12 @@ public final class Cache implements TileSource, AutoCloseable {
     thread.execute(() -> machine.keepOffDisk(unpublished));
   }
 
-  /** The share of each show's sharp tiles that was on disk a second ago. Any thread may ask. */
+  @Override
   public Map<Digest, Double> sharpShares() {
     return machine.sharpShares();
   }
 
-  /** See {@link CacheMachine#keptBaseShares}. */
+  @Override
   public Map<Digest, Double> keptBaseShares() {
     return machine.keptBaseShares();
   }

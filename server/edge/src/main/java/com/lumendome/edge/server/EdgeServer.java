@@ -46,14 +46,12 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.door.FrontDoor;
-import com.lumendome.node.fleet.HeldShows;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +63,7 @@ public final class EdgeServer {
   private final StoreSources stores;
   private final FeedingWire feeding;
   private final SiteDriver driver;
+  private final SiteAssembly assembly;
   private final LinkLease link;
   private final Drain drain;
   private final ViewerMeters meters;
@@ -116,13 +115,17 @@ public final class EdgeServer {
             shards,
             record,
             node.metrics());
-    link =
-        new LinkLease(
-            node.id(), config.incarnation(), terms, config.seats(), node.peers(), startUs);
-    driver.site().useLink(link);
-    plan.surroundings().accept(driver.site());
     meters = new ViewerMeters(node.metrics());
-    cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, meters.connections.get()));
+    FrontDoor door = new FrontDoor(node);
+    assembly =
+        new SiteAssembly(
+            config,
+            new SiteAssembly.Parts(driver.site(), cache, door.gossip(), meters.connections::get),
+            terms,
+            plan.surroundings(),
+            node.peers(),
+            startUs);
+    link = assembly.link();
     EdgeMemory memory = EdgeMemory.ofThisProcess(node.cluster(), node.id());
     node.own(
         new HeapTarget(
@@ -131,10 +134,9 @@ public final class EdgeServer {
     JoinGate gate = node.own(new JoinGate(node, access.log()));
     link.waitFor(gate::mustHear);
     new SharedLinkMark(node, link).keepTrue();
-    FrontDoor door = new FrontDoor(node);
     door.findShowsWith(
         title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));
-    cache.useSharesOnDisk(door.gossip()::baseShareOnDisk);
+
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
@@ -184,18 +186,7 @@ public final class EdgeServer {
           priority.follow(driver.site().hasCpuOnlyForBase());
         });
     node.start();
-    node.loop()
-        .start(
-            door.gossip()
-                .beside(
-                    driver,
-                    driver.site()::load,
-                    nowUs ->
-                        HeldShows.of(
-                            cache.sharpShares(),
-                            cache.keptBaseShares(),
-                            driver.site().watchedShows(nowUs))),
-            LinkBudget.TICK_US);
+    node.loop().start(assembly.machine(driver), LinkBudget.TICK_US);
     gate.openOnce(() -> node.loop().call(nowUs -> linkStatus(nowUs).hasFloor()));
     node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));
     node.own(
@@ -226,10 +217,9 @@ public final class EdgeServer {
   private void follow(ClusterFile cluster) {
     useSources(cluster);
     SitePlan plan = new SitePlan(cluster, node.id());
-    Consumer<Site> surroundings = plan.surroundings();
-    node.loop().execute(_ -> surroundings.accept(driver.site()));
+    SiteSurroundings surroundings = plan.surroundings();
     LinkTerms terms = plan.linkTerms();
-    node.loop().execute(_ -> link.follow(terms));
+    node.loop().execute(_ -> assembly.follow(terms, surroundings));
   }
 
   private void useSources(ClusterFile cluster) {

@@ -3,24 +3,16 @@ package com.lumendome.edge.server;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.site.Shards;
-import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.lease.LinkTerms;
-import com.lumendome.edge.steering.Reach;
-import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.fleet.Refuge;
 import com.lumendome.seats.SeatMap;
 import java.security.SecureRandom;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.Consumer;
 
 /** What the cluster file means for one site's edge. */
 record SitePlan(ClusterFile cluster, String id) {
@@ -87,7 +79,7 @@ record SitePlan(ClusterFile cluster, String id) {
   /** Where viewers reach each neighbor, by site id. */
   Map<String, String> neighborUrls() {
     Map<String, String> urls = new LinkedHashMap<>();
-    spec().neighbors().forEach(site -> urls.put(site, url(cluster.site(site))));
+    spec().neighbors().forEach(site -> urls.put(site, url(site)));
     return urls;
   }
 
@@ -96,38 +88,16 @@ record SitePlan(ClusterFile cluster, String id) {
         id, FleetMap.of(cluster), edge -> cluster.site(edge).linkMbps(), cluster.byteScaleAt(id));
   }
 
-  /** Tells a site of the others. The work is done here, and not on the site's thread. */
-  Consumer<Site> surroundings() {
-    Map<String, String> urls = new HashMap<>();
-    cluster.sites().forEach(site -> urls.put(site.id(), url(site)));
-    Map<String, String> neighbors = neighborUrls();
-    FleetMap map = FleetMap.of(cluster);
-    List<Refuge> refuges = map.refugesOf(id);
-    SteeringConfig steering = steering();
-    List<String> siblings = spec().siblings();
-    return site -> {
-      site.sitesOfMachines(map::siteOf);
-      site.siblings(siblings);
-      site.neighbors(neighbors);
-      site.refuges(refuges, other -> Objects.requireNonNull(urls.get(other)));
-      site.steer(steering);
-    };
+  SiteSurroundings surroundings() {
+    return new SiteSurroundings(
+        id, FleetMap.of(cluster), this::url, cluster.settings().steering(), spec().maxGuests());
   }
 
-  private SteeringConfig steering() {
-    Map<String, Reach.Entry> entries = new HashMap<>();
-    cluster
-        .sites()
-        .forEach(site -> entries.put(site.id(), new Reach.Entry(url(site), site.neighbors())));
-    return new SteeringConfig(
-        cluster.settings().steering(), spec().maxGuests(), new Reach(entries));
+  private String url(String edge) {
+    return cluster.viewerUrl(cluster.site(edge));
   }
 
   private double linkBytesPerSecond() {
     return cluster.linkMbpsAt(id) * 1e6 / 8;
-  }
-
-  private String url(SiteSpec site) {
-    return cluster.viewerUrl(site);
   }
 }

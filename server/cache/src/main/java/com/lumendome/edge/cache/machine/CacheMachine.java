@@ -57,7 +57,7 @@ import org.jspecify.annotations.Nullable;
  * replies too, comes on one thread through {@link #run} or {@link #tick}, and never from within a
  * call to a port.
  */
-public final class CacheMachine implements TileSource {
+public final class CacheMachine implements TileSource, SiteCache {
 
   private record Wish(Digest show, int segment) {}
 
@@ -154,7 +154,7 @@ public final class CacheMachine implements TileSource {
         fleet.hasFillLink() ? SendQueue.usableBytesPerSecond(fleet.self().mbps()) : 0);
   }
 
-  /** Sets how to learn what share of a show's base layer another edge has on its disk. */
+  @Override
   public void useSharesOnDisk(ToDoubleBiFunction<String, Digest> shareOnDisk) {
     remotes.owners.useSharesOnDisk(shareOnDisk);
   }
@@ -168,10 +168,7 @@ public final class CacheMachine implements TileSource {
     remotes.useStores(stores, site);
   }
 
-  /**
-   * Sets how to learn one viewer's share of the link, which decides how few make a crowd, and how
-   * much memory is filled.
-   */
+  @Override
   public void useShare(DoubleSupplier bytesPerSecond) {
     shareBytesPerSecond = bytesPerSecond;
   }
@@ -289,14 +286,14 @@ public final class CacheMachine implements TileSource {
     return disk.heldShares();
   }
 
-  /** Those of them that other sites should hear of. Any thread may ask. */
+  @Override
   public Map<Digest, Double> keptBaseShares() {
     Map<Digest, Double> kept = new LinkedHashMap<>(heldShares());
     kept.values().removeIf(share -> !remotes.owners.isOwnPartOfSite(share));
     return kept;
   }
 
-  /** See {@link DiskTier#sharpShares}. */
+  @Override
   public Map<Digest, Double> sharpShares() {
     return disk.sharpShares();
   }

@@ -171,7 +171,7 @@ public final class NetworkRate {
       return;
     }
     // Where the base layer alone is too much, the site cannot send less.
-    if (nowUs - fullAtUs > RETURN_US / 2 || recent < (1 - BACK_OFF / 2) * baseBytesPerSecond) {
+    if (nowUs - fullAtUs > RETURN_US / 2 || recent < (1 - BACK_OFF) * baseBytesPerSecond) {
       firstFullAtUs = nowUs;
     }
     fullAtUs = nowUs;

@@ -26,6 +26,9 @@ public final class PeerOutbox implements PeerShare {
   /** Of a link that viewers would fill. It costs them about 0.07 dB. */
   static final double USUAL_SHARE = 0.03;
 
+  /** The same while only answers wait that no viewer needs yet, as in a warming. */
+  static final double BACKGROUND_SHARE = 0.01;
+
   /** To a crowd that has no better source, a byte is worth far more than to one viewer. */
   static final double NEEDED_SHARE = 0.4;
 
@@ -85,6 +88,7 @@ public final class PeerOutbox implements PeerShare {
   private double saleBytesPerSecond;
   private double spareBytesPerSecond;
   private int needed;
+  private int awaited;
   private long tickedAtMs;
 
   public PeerOutbox(CacheLimits limits, CacheTime time, Consumer<Runnable> inbox) {
@@ -149,7 +153,8 @@ public final class PeerOutbox implements PeerShare {
     double bytesPerSecond =
         fillBytesPerSecond > 0
             ? fillBytesPerSecond
-            : spareBytesPerSecond + saleBytesPerSecond * (isNeeded ? NEEDED_SHARE : USUAL_SHARE);
+            : spareBytesPerSecond
+                + saleBytesPerSecond * share(isNeeded, kind != FetchClass.BACKGROUND);
     // What has no other way must pass however narrow the link is, if only one answer at a time.
     long ownBytes = isNeeded || (kind == FetchClass.BACKGROUND && isMostlyIdle()) ? 0 : bytes;
     return (double) (aheadBytes + ownBytes) <= bytesPerSecond * waitMs(kind, isNeeded) / 1e3;
@@ -243,6 +248,7 @@ public final class PeerOutbox implements PeerShare {
   }
 
   private void hurry(Waiting overdue) {
+    countNeeded(overdue, -1);
     overdue.needed = true;
     countNeeded(overdue, 1);
   }
@@ -257,6 +263,11 @@ public final class PeerOutbox implements PeerShare {
   /** {@code sign} is 1 for an answer that comes, and -1 for one that goes. */
   private void countNeeded(Waiting answer, int sign) {
     needed += answer.needed ? sign : 0;
-    share = needed > 0 ? NEEDED_SHARE : USUAL_SHARE;
+    awaited += answer.kind == FetchClass.BACKGROUND ? 0 : sign;
+    share = share(needed > 0, awaited > 0);
+  }
+
+  private static double share(boolean isNeeded, boolean isAwaited) {
+    return isNeeded ? NEEDED_SHARE : isAwaited ? USUAL_SHARE : BACKGROUND_SHARE;
   }
 }
