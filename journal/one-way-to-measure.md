@@ -30,3 +30,8 @@ Five of the simulator's 484 tests failed. No seed was changed.
 | A machine's graceful restart keeps viewers in the site | The product, in 4 of 8 seeds at `06140673` | [A bug file](bugs/drained-viewers-leave-the-site.md), and a test of ten seeds |
 | Nobody notices a lull | The simulated viewer. A try for home that fell into a lull left 21 ms late | A lull ends when that try is due |
 | A paused viewer gets no grant after 0.2 s | The test. A still picture is sharpened on purpose, which took 1.6 s on a full link | The bound stays on a link with room, and the full link has its own |
+
+## Benchmarks that left
+
+Their questions are settled, and their figures are in this journal. Commit `06140673` has them all: `lumen bench claims`, `peers`, `purge`, `fetched-bytes`, `variants`, `evictions` and `fan-out`.
+`fan-out` imitated a site a third time; `scenarios/narrow/premiere.yaml` asks its question of real edges. Two of their figures stood in the manual. A bucket sent 1.24 copies of a premiere to 120 cold caches in one process, on 8 busy cores. Erasing a viewer among 1.9 million chunks took 1.1 to 1.4 s on a busy machine.

@@ -1,8 +1,6 @@
 package com.lumendome.bench;
 
 import com.lumendome.bench.disk.DiskSpeed;
-import com.lumendome.bench.disk.Evictions;
-import com.lumendome.bench.nginx.FanOut;
 import com.lumendome.bench.nginx.Joins;
 import com.lumendome.bench.nginx.Nginx;
 import com.lumendome.bench.waits.Waits;
@@ -20,18 +18,18 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CommandLine.HelpCommand.class,
       Registrars.class,
-      PeerHealing.class,
+      
       OriginLoad.class,
-      FanOut.class,
+      
       DiskSpeed.class,
-      Evictions.class,
-      FetchedBytes.class,
-      Variants.class,
+      
+      
+      
       Cheaters.class,
       NodeWork.class,
       TraceStores.class,
-      PurgeCost.class,
-      ClaimTraffic.class,
+      
+      
       Nginx.class,
       Joins.class,
       TicketRush.class,

@@ -13,9 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A cache's memory, with no bytes.
  *
  * @param afterTick runs a task after the site's tick
- * @param reads hears of each piece that is read
  */
-record PhantomSlabs(Consumer<Runnable> afterTick, ObjIntConsumer<SegmentIndex> reads)
+record PhantomSlabs(Consumer<Runnable> afterTick)
     implements SlabPort {
   @Override
   public void allocate(int slab, int bytes) {}
@@ -28,7 +27,7 @@ record PhantomSlabs(Consumer<Runnable> afterTick, ObjIntConsumer<SegmentIndex> r
 
   @Override
   public Payload read(int slab, int offset, int length, SegmentIndex index, int piece) {
-    reads.accept(index, piece);
+    
     return Phantom.of(index, piece);
   }
 

@@ -29,13 +29,10 @@ final class SimulatedCache {
   private final Queue<Runnable> inbox = new ArrayDeque<>();
   private final Host host;
   private final CacheMachine machine;
-  private final @Nullable CacheTraffic traffic;
-  private boolean siteRuns;
-  private long countedBytes;
 
   SimulatedCache(World world, Scenario.Site site, Host host, PhantomDisk disk) {
     this.host = host;
-    traffic = world.cacheTraffic().get(site.id());
+    
     Consumer<Runnable> deliver = this::deliver;
     machine =
         new CacheMachine(
@@ -43,7 +40,7 @@ final class SimulatedCache {
             new CachePorts(
                 new OriginPath(world, host, deliver),
                 List.of(disk.open(host, deliver)),
-                new PhantomSlabs(inbox::add, this::read),
+                new PhantomSlabs(inbox::add),
                 inbox::add,
                 new HealthPort() {},
                 new CompositeMeterRegistry()),
@@ -73,13 +70,9 @@ final class SimulatedCache {
 
       @Override
       public void tick(long nowUs) {
-        siteRuns = true;
+        
         site.tick(nowUs);
-        siteRuns = false;
-        if (traffic != null) {
-          traffic.fetched(machine.fetchedBytes() - countedBytes);
-          countedBytes = machine.fetchedBytes();
-        }
+        
         machine.tick(nowUs);
         for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
           machine.run(nowUs, task);
@@ -94,11 +87,6 @@ final class SimulatedCache {
     machine.run(host.clockUs(), () -> machine.serve(request, urgency, reply));
   }
 
-  private void read(SegmentIndex index, int piece) {
-    if (siteRuns && traffic != null) {
-      traffic.gave(index, piece, Pieces.size(index, piece));
-    }
-  }
 
   private void deliver(Runnable event) {
     host.run(() -> machine.run(host.clockUs(), event));

@@ -90,10 +90,6 @@ public final class Simulation {
         Report.of(played.facts(), played.scores(), null), played.scores().viewers());
   }
 
-  /** Also notes what one site's cache gives out and fetches. */
-  public Report measure(String site, CacheTraffic traffic) {
-    return measure(world -> world.cacheTraffic().put(site, traffic));
-  }
 
   /** {@code prepare} is given the world before anything has started. */
   Report measure(Consumer<World> prepare) {

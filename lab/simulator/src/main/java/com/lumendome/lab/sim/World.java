@@ -41,7 +41,6 @@ final class World {
   private final Map<String, PhantomShow> shows = new LinkedHashMap<>();
   private final Map<Digest, PhantomShow> published = new HashMap<>();
   private final Map<String, SiteProgram> edges = new LinkedHashMap<>();
-  private final Map<String, CacheTraffic> cacheTraffic = new HashMap<>();
   private final Map<String, OriginProgram> origins = new HashMap<>();
   private final Map<String, StoreProgram> stores = new LinkedHashMap<>();
   private final DistinctBytes fetchedFromOrigins = new DistinctBytes();
@@ -87,10 +86,6 @@ final class World {
     return settings;
   }
 
-  /** For the sites whose caches are to be measured. It is filled before they start. */
-  Map<String, CacheTraffic> cacheTraffic() {
-    return cacheTraffic;
-  }
 
   Assets assets() {
     return assets;
