@@ -18,18 +18,11 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CommandLine.HelpCommand.class,
       Registrars.class,
-      
       OriginLoad.class,
-      
       DiskSpeed.class,
-      
-      
-      
       Cheaters.class,
       NodeWork.class,
       TraceStores.class,
-      
-      
       Nginx.class,
       Joins.class,
       TicketRush.class,

@@ -6,7 +6,6 @@ import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
-import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param afterTick runs a task after the site's tick
  */
-record PhantomSlabs(Consumer<Runnable> afterTick)
-    implements SlabPort {
+record PhantomSlabs(Consumer<Runnable> afterTick) implements SlabPort {
   @Override
   public void allocate(int slab, int bytes) {}
 
@@ -27,7 +25,7 @@ record PhantomSlabs(Consumer<Runnable> afterTick)
 
   @Override
   public Payload read(int slab, int offset, int length, SegmentIndex index, int piece) {
-    
+
     return Phantom.of(index, piece);
   }
 

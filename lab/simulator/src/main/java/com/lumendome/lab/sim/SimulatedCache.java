@@ -7,13 +7,11 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
-import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.fill.Urgency;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
@@ -21,7 +19,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The production cache of one start of a site, on simulated memory, disk and sources. */
 final class SimulatedCache {
@@ -32,7 +29,7 @@ final class SimulatedCache {
 
   SimulatedCache(World world, Scenario.Site site, Host host, PhantomDisk disk) {
     this.host = host;
-    
+
     Consumer<Runnable> deliver = this::deliver;
     machine =
         new CacheMachine(
@@ -70,9 +67,9 @@ final class SimulatedCache {
 
       @Override
       public void tick(long nowUs) {
-        
+
         site.tick(nowUs);
-        
+
         machine.tick(nowUs);
         for (Runnable task = inbox.poll(); task != null; task = inbox.poll()) {
           machine.run(nowUs, task);
@@ -86,7 +83,6 @@ final class SimulatedCache {
     PeerRequest request = PeerRequest.of(wanted);
     machine.run(host.clockUs(), () -> machine.serve(request, urgency, reply));
   }
-
 
   private void deliver(Runnable event) {
     host.run(() -> machine.run(host.clockUs(), event));

@@ -90,7 +90,6 @@ public final class Simulation {
         Report.of(played.facts(), played.scores(), null), played.scores().viewers());
   }
 
-
   /** {@code prepare} is given the world before anything has started. */
   Report measure(Consumer<World> prepare) {
     World world = new World(scenario, settings, assets, null);

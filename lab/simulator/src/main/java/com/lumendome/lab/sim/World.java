@@ -86,7 +86,6 @@ final class World {
     return settings;
   }
 
-
   Assets assets() {
     return assets;
   }

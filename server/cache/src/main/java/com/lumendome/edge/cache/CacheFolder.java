@@ -1,13 +1,9 @@
 package com.lumendome.edge.cache;
 
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.edge.cache.machine.port.Extent;
-import com.lumendome.edge.cache.machine.port.ExtentName;
-import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
-import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -18,14 +14,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and writes the cache's folder on one disk. Every method blocks.
@@ -68,20 +59,7 @@ public record CacheFolder(Path root) {
 
   /** Fills what remains of each buffer with one piece, and throws unless all are right. */
   public void read(Wanted.Tiles wanted, ByteBuffer[] into) throws IOException {
-    SegmentKey key = SegmentKey.of(wanted);
-    try {
-      extents(key).read(wanted, into);
-    } catch (NoSuchFileException notConverted) {
-      try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
-        for (int i = 0; i < into.length; i++) {
-          into[i]
-              .duplicate()
-              .put(
-                  old.read(wanted.index(), wanted.which().numbers()[i], wanted.digests().get(i))
-                      .orElseThrow(() -> new BadInputException(oldFile(key) + " is damaged")));
-        }
-      }
-    }
+    extents(SegmentKey.of(wanted)).read(wanted, into);
   }
 
   public Answer.Head readHead(SegmentKey key, boolean withBase) throws IOException {
@@ -89,13 +67,7 @@ public record CacheFolder(Path root) {
   }
 
   Answer.Head readHead(SegmentKey key, ByteBuffer flat, boolean withBase) throws IOException {
-    try {
-      return extents(key).readHead(flat, withBase);
-    } catch (NoSuchFileException notConverted) {
-      try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
-        return old.readHead();
-      }
-    }
+    return extents(key).readHead(flat, withBase);
   }
 
   public Answer.Written write(Catalog catalog) throws IOException {
@@ -108,47 +80,14 @@ public record CacheFolder(Path root) {
     ByteBuffer[] bytes =
         pieces.stream().map(piece -> ((Bytes) piece).buffer()).toArray(ByteBuffer[]::new);
     try {
-      return extents.write(where, bytes, false);
+      return extents.write(where, bytes);
     } catch (NoSuchFileException e) {
       Files.createDirectories(extents.folder());
-      return extents.write(where, bytes, false);
-    }
-  }
-
-  /** The old file goes only once its pieces would outlast a power cut in their new place. */
-  Answer.Written convert(SegmentKey key) throws IOException {
-    SortedMap<Integer, ByteBuffer> right = new TreeMap<>();
-    SegmentIndex index = salvage(key, right);
-    Answer.Written written = new Answer.Written(List.of(), new BitSet());
-    if (index != null) {
-      Pieces which = new Pieces(right.keySet().stream().mapToInt(piece -> piece).toArray());
-      Wanted.Tiles where = new Wanted.Tiles(key.show(), key.segment(), index, which);
-      written = extents(key).write(where, right.values().toArray(ByteBuffer[]::new), true);
-    }
-    Files.deleteIfExists(oldFile(key));
-    List<Extent> changed = new ArrayList<>(written.extents());
-    changed.add(of(key.show()).describe(ExtentName.of(key, Kind.SEGMENT_FILES)));
-    return new Answer.Written(changed, written.stored());
-  }
-
-  /** Collects an old file's right pieces, and returns its index unless the file is unreadable. */
-  private @Nullable SegmentIndex salvage(SegmentKey key, Map<Integer, ByteBuffer> right) {
-    try (OldSegmentFile old = new OldSegmentFile(oldFile(key))) {
-      SegmentIndex index = old.index();
-      for (int piece : Pieces.ALL.numbers()) {
-        old.read(index, piece).ifPresent(bytes -> right.put(piece, bytes));
-      }
-      return index;
-    } catch (IOException | BadInputException unreadable) {
-      return null;
+      return extents.write(where, bytes);
     }
   }
 
   private SegmentExtents extents(SegmentKey key) {
     return new SegmentExtents(of(key.show()).path(), key);
-  }
-
-  private Path oldFile(SegmentKey key) {
-    return of(key.show()).oldFile(key.segment());
   }
 }

@@ -6,7 +6,6 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.ExtentName.Kind;
-import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import java.io.IOException;
@@ -20,7 +19,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,13 +30,14 @@ import org.slf4j.LoggerFactory;
  */
 record CachedShowFolder(Path path, Digest show) {
   private static final Logger LOG = LoggerFactory.getLogger(CachedShowFolder.class);
-  private static final Pattern NUMBERED =
-      Pattern.compile("(0|[1-9][0-9]{0,4})\\.(base|sharp|segment)");
-  private static final List<String> SHOW_FILES = List.of(Part.MANIFEST, Part.CATALOG);
+  private static final Pattern NUMBERED = Pattern.compile("(0|[1-9][0-9]{0,4})\\.(base|sharp)");
 
-  Path oldFile(int segment) {
-    return path.resolve(segment + ".segment");
-  }
+  /**
+   * What releases up to 0.5.0 wrote. Nothing reads them, and nothing else would free their room.
+   */
+  private static final Pattern OBSOLETE = Pattern.compile("(0|[1-9][0-9]{0,4})\\.segment");
+
+  private static final List<String> SHOW_FILES = List.of(Part.MANIFEST, Part.CATALOG);
 
   /** What cannot be read is left out. */
   List<Extent> list() {
@@ -47,27 +46,16 @@ record CachedShowFolder(Path path, Digest show) {
 
   /** A show's own files count as their catalog's size, which tells how long the show is. */
   Extent describe(ExtentName name) {
-    List<Path> files =
-        name.kind() == Kind.SHOW_FILES ? List.of(path.resolve(Part.CATALOG)) : files(name);
-    long bytes = 0;
-    long writtenAtMs = 0;
-    int present = 0;
-    for (int i = 0; i < files.size(); i++) {
-      BasicFileAttributes file = attributes(files.get(i));
-      if (file != null) {
-        bytes += Math.max(1, file.size()); // An empty file must be evicted too.
-        writtenAtMs = Math.max(writtenAtMs, file.lastModifiedTime().toMillis());
-        present |= 1 << i;
-      }
+    Path file =
+        path.resolve(name.kind() == Kind.SHOW_FILES ? Part.CATALOG : SegmentExtents.fileName(name));
+    BasicFileAttributes found = attributes(file);
+    if (found == null) {
+      return new Extent(name, 0, 0, 0);
     }
-    int filled =
-        switch (name.kind()) {
-          case SHOW_FILES -> 0;
-          case SEGMENT_FILES -> present;
-          case BASE, SHARP -> present == 0 ? 0 : filledRows(files.getFirst());
-        };
-    long ageMs = Math.max(0, System.currentTimeMillis() - writtenAtMs);
-    return new Extent(name, bytes, filled, (double) -ageMs);
+    int filled = name.kind() == Kind.SHOW_FILES ? 0 : filledRows(file);
+    long ageMs = Math.max(0, System.currentTimeMillis() - found.lastModifiedTime().toMillis());
+    // An empty file must be evicted too.
+    return new Extent(name, Math.max(1, found.size()), filled, (double) -ageMs);
   }
 
   Answer.ShowFiles readShowFiles() throws IOException {
@@ -126,8 +114,15 @@ record CachedShowFolder(Path path, Digest show) {
     return names == null ? List.of() : List.of(names);
   }
 
+  /** It deletes the obsolete files on the way. */
   private Stream<ExtentName> extentNames() {
-    return names(path).stream().flatMap(name -> extentOf(name).stream()).distinct();
+    List<String> names = names(path);
+    names.stream()
+        .filter(OBSOLETE.asMatchPredicate())
+        .map(path::resolve)
+        .filter(file -> attributes(file) != null)
+        .forEach(file -> file.toFile().delete());
+    return names.stream().flatMap(name -> extentOf(name).stream()).distinct();
   }
 
   private Optional<ExtentName> extentOf(String fileName) {
@@ -137,21 +132,13 @@ record CachedShowFolder(Path path, Digest show) {
     }
     int number = Integer.parseInt(numbered.group(1));
     return Optional.of(
-        switch (numbered.group(2)) {
-          case "base" -> new ExtentName(show, Kind.BASE, number);
-          case "sharp" -> new ExtentName(show, Kind.SHARP, number);
-          default -> ExtentName.of(new SegmentKey(show, number), Kind.SEGMENT_FILES);
-        });
+        new ExtentName(show, numbered.group(2).equals("base") ? Kind.BASE : Kind.SHARP, number));
   }
 
   private List<Path> files(ExtentName name) {
     return switch (name.kind()) {
       case SHOW_FILES -> isOrigins() ? List.of() : SHOW_FILES.stream().map(path::resolve).toList();
       case BASE, SHARP -> List.of(path.resolve(SegmentExtents.fileName(name)));
-      case SEGMENT_FILES ->
-          IntStream.range(0, ExtentName.SEGMENTS)
-              .mapToObj(slot -> oldFile(name.segment(slot).segment()))
-              .toList();
     };
   }
 

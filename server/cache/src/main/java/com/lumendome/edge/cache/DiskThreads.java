@@ -152,11 +152,6 @@ final class DiskThreads implements DiskPort {
   }
 
   @Override
-  public void convert(SegmentKey segment, Consumer<Answer> reply) {
-    change(() -> folder.convert(segment), reply);
-  }
-
-  @Override
   public void delete(ExtentName name, Runnable done) {
     writer.execute(() -> folder.of(name.show()).delete(name));
     writer.execute(() -> machine.execute(done));

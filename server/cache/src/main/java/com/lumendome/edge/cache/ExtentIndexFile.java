@@ -57,7 +57,11 @@ record ExtentIndexFile(Path path) {
       Map<Digest, Digest> shows = new HashMap<>();
       while (in.position() < end) {
         Digest show = shows.computeIfAbsent(Digest.read(in), first -> first);
-        ExtentName name = new ExtentName(show, KINDS.get(in.get()), in.getInt());
+        int kind = in.get();
+        if (kind >= KINDS.size()) {
+          throw new IOException("it lists files that this release does not read");
+        }
+        ExtentName name = new ExtentName(show, KINDS.get(kind), in.getInt());
         extents.add(new Extent(name, in.getLong(), in.getInt(), in.getDouble()));
       }
       return extents;

@@ -77,7 +77,7 @@ record SegmentExtents(Path folder, SegmentKey key) {
     }
   }
 
-  Answer.Written write(Wanted.Tiles which, ByteBuffer[] pieces, boolean syncs) throws IOException {
+  Answer.Written write(Wanted.Tiles which, ByteBuffer[] pieces) throws IOException {
     List<Extent> changed = new ArrayList<>();
     for (Kind kind : List.of(Kind.BASE, Kind.SHARP)) {
       List<Item> items = items(kind, which, pieces);
@@ -89,21 +89,17 @@ record SegmentExtents(Path folder, SegmentKey key) {
         which.index().writeFlat(flat);
         items.addFirst(new Item(INDEX_COLUMN, INDEX_KEY, flat.clear()));
       }
-      changed.add(write(kind, items, syncs));
+      changed.add(write(kind, items));
     }
     return new Answer.Written(changed, storedTiles());
   }
 
   /** It follows no link, and locks the file, since another site may share it. */
-  private Extent write(Kind kind, List<Item> items, boolean syncs) throws IOException {
+  private Extent write(Kind kind, List<Item> items) throws IOException {
     try (FileChannel channel = FileChannel.open(path(kind), CREATE, WRITE, NOFOLLOW_LINKS)) {
       channel.lock();
       try (ExtentFile file = toRead(kind)) {
-        Extent extent = file.write(channel, ExtentName.of(key, kind), items);
-        if (syncs) {
-          channel.force(false);
-        }
-        return extent;
+        return file.write(channel, ExtentName.of(key, kind), items);
       }
     }
   }

@@ -9,6 +9,7 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -29,6 +30,18 @@ class DamagedExtentsTest {
   private static final int PAGE_BYTES = 4_096;
 
   @TempDir Path root;
+
+  @Test
+  void filesThatNoReleaseReadsAnyMoreGoAtTheFirstLook(@TempDir Path root) throws IOException {
+    CachedShowFolder show = new CacheFolder(root).of(Digest.parse("1e".repeat(32)));
+    Files.createDirectories(show.path());
+    for (String name : List.of("0.segment", "17.segment", "notes.segment")) {
+      Files.writeString(show.path().resolve(name), "bytes");
+    }
+
+    assertThat(show.list()).isEmpty();
+    assertThat(CachedShowFolder.names(show.path())).containsExactly("notes.segment");
+  }
 
   @Test
   void aFlippedBitCostsOnePiece() throws IOException {

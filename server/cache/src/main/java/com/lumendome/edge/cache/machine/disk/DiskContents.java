@@ -103,14 +103,12 @@ final class DiskContents {
   }
 
   boolean hasBase(SegmentKey key) {
-    return ledger.isFilled(key, Kind.BASE) || ledger.isFilled(key, Kind.SEGMENT_FILES);
+    return ledger.isFilled(key, Kind.BASE);
   }
 
   /** Whether any of the segment's stretch is here. */
   boolean hasStretch(SegmentKey key) {
-    return ledger.has(ExtentName.of(key, Kind.BASE))
-        || ledger.has(ExtentName.of(key, Kind.SHARP))
-        || ledger.has(ExtentName.of(key, Kind.SEGMENT_FILES));
+    return ledger.has(ExtentName.of(key, Kind.BASE)) || ledger.has(ExtentName.of(key, Kind.SHARP));
   }
 
   /** A fetch's pieces are all here, or none is. */
@@ -149,9 +147,7 @@ final class DiskContents {
   /** Takes the disk's word for an extent that it has just changed. */
   void wrote(Extent extent, double leastRankMs) {
     Extent before = ledger.find(extent.name());
-    if (before != null
-        && extent.bytes() < before.bytes()
-        && extent.name().kind() != Kind.SEGMENT_FILES) {
+    if (before != null && extent.bytes() < before.bytes()) {
       suspectEmptied(extent.name().show());
     }
     put(extent, leastRankMs);
@@ -173,7 +169,6 @@ final class DiskContents {
       ledger.remove(showFiles);
     } else if (!(wanted instanceof Wanted.Tiles tiles && tiles.which().sharp())) {
       ledger.unfill(key, Kind.BASE);
-      ledger.unfill(key, Kind.SEGMENT_FILES);
     }
   }
 
@@ -267,7 +262,7 @@ final class DiskContents {
   }
 
   private void forgetPieces(ExtentName name) {
-    if (name.kind() == Kind.SHARP || name.kind() == Kind.SEGMENT_FILES) {
+    if (name.kind() == Kind.SHARP) {
       for (int slot = 0; slot < ExtentName.SEGMENTS; slot++) {
         seen.remove(name.segment(slot));
       }

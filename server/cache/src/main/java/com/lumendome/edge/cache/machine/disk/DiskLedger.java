@@ -202,8 +202,8 @@ public final class DiskLedger {
   /** Base layers go by their last use alone, since whoever plays now must be able to finish. */
   void played(SegmentKey key, long nowMs) {
     promote(ExtentName.of(key, Kind.BASE), nowMs);
-    ExtentName old = ExtentName.of(key, Kind.SEGMENT_FILES);
-    sharp.viewed(has(old) ? old : old.as(Kind.SHARP), 1.0 / ExtentName.SEGMENTS, (double) nowMs);
+
+    sharp.viewed(ExtentName.of(key, Kind.SHARP), 1.0 / ExtentName.SEGMENTS, (double) nowMs);
   }
 
   /** Whether sharp tiles are worth the room that their stretch may come to take. */
@@ -300,7 +300,7 @@ public final class DiskLedger {
     bytes += blockBytes;
     held.bytes += blockBytes;
 
-    if (kind == Kind.BASE || kind == Kind.SEGMENT_FILES) {
+    if (kind == Kind.BASE) {
       held.bases += sign * Integer.bitCount(extent.filled());
     }
     if (kind == Kind.SHARP) {

@@ -84,8 +84,7 @@ public final class DiskTier {
   public record Tools(
       CacheTime time, Consumer<Runnable> inbox, HealthPort health, MeterRegistry meters) {}
 
-  private record Disk(
-      DiskContents contents, DiskReader reader, DiskWriter writer, DiskTakeover takeover) {
+  private record Disk(DiskContents contents, DiskReader reader, DiskWriter writer) {
     DiskLedger ledger() {
       return contents.ledger;
     }
@@ -169,7 +168,7 @@ public final class DiskTier {
       DiskContents contents = new DiskContents(port, limits, count, time);
       DiskWriter writer = new DiskWriter(name, port, contents, allQueuedBytes, tools);
       DiskReader reader = new DiskReader(name, port, contents, tools);
-      disks.add(new Disk(contents, reader, writer, new DiskTakeover(contents, writer, time)));
+      disks.add(new Disk(contents, reader, writer));
     }
     sharpBytes =
         new TokenBucket(limits.diskBytes() / TURNOVER_S, limits.diskBytes() / 2.0, nowUs());
@@ -193,9 +192,7 @@ public final class DiskTier {
       if (disk.writer.isHung() && disks.stream().anyMatch(Disk::isWell)) {
         disk.writer.giveUpWrites();
       }
-      if (!disk.reader.isSlow()) {
-        disk.takeover.tick();
-      }
+
       sum += disk.ledger().bytes();
     }
     bytes.set(sum);
@@ -229,7 +226,6 @@ public final class DiskTier {
     BitSet bases = new BitSet();
     for (Disk disk : disks) {
       bases.or(filled(disk, show, Kind.BASE));
-      bases.or(filled(disk, show, Kind.SEGMENT_FILES));
     }
     return bases;
   }

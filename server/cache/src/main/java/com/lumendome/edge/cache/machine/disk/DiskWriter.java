@@ -184,20 +184,6 @@ final class DiskWriter {
     return new Failed(reason, "cannot write to the disk cache: " + cause);
   }
 
-  /** The new extents are as popular as the files were. */
-  void convert(SegmentKey key, long bytes, Waiter<Answer.Written> waiter) {
-    Consumer<Answer.Written> done =
-        written -> {
-          double rankMs = ledger.rankMs(ExtentName.of(key, Kind.SEGMENT_FILES));
-          contents.saw(key, written.stored());
-          written.extents().forEach(extent -> contents.wrote(extent, rankMs));
-          ledger.keepLimit(List.of());
-          saveIndexSoon();
-          waiter.done().accept(written);
-        };
-    disk.convert(key, queued(bytes, List.of(), waiter.after(done)));
-  }
-
   private void count(Digest show, Answer.Written written, Purpose purpose) {
     for (Extent extent : written.extents()) {
       contents.wrote(extent, time.nowMs() + UNWATCHED_MS);

@@ -52,9 +52,6 @@ public interface DiskPort {
   /** Fails the writes that have not begun, out of their order, which frees their bytes. */
   default void dropWrites() {}
 
-  /** Moves what is right in an earlier release's file into the extents, and deletes the file. */
-  void convert(SegmentKey segment, Consumer<Answer> reply);
-
   void delete(ExtentName name, Runnable done);
 
   /** Every file of the show, known or not. */

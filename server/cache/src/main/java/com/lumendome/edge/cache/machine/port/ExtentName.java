@@ -16,9 +16,7 @@ public record ExtentName(Digest show, Kind kind, int stretch) {
     SHOW_FILES,
     /** Indexes and base layers. */
     BASE,
-    SHARP,
-    /** What releases up to 0.5.0 wrote: a file for each segment. */
-    SEGMENT_FILES
+    SHARP
   }
 
   public static ExtentName ofShow(Digest show) {
