@@ -6,6 +6,8 @@
 
 **Cause.** `Publication.requireH264Stays` runs only before the encode, and `Takedown` knows only the twins that the catalogue has.
 
-**Fix.** The check is made again after the encode, before the show is put in place. An unpublishing between that and the commit still gets past it.
+**The first fix** checked again after the encode. An unpublishing between that and the commit still got past it, and so did one of a title's only version.
+
+**Fix.** The command notes before the encode that it is making a twin, and the log itself refuses a twin whose H.264 show is not on sale. So no moment is left between the check and the commit.
 
 **Test.** `LateTwinTest`.

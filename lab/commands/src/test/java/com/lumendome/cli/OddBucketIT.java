@@ -12,7 +12,6 @@ import com.lumendome.node.http.OperatorClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.Publisher;
 import com.lumendome.origin.StoredCopy;
-import com.lumendome.origin.VersionOrder;
 import com.lumendome.store.Minio;
 import com.lumendome.store.OddGateway;
 import com.lumendome.store.OddGateway.S3Refusal;
@@ -192,7 +191,7 @@ class OddBucketIT {
             .toString();
     assertThat(copied).isEqualTo(id);
     StoredCopy source = new StoredCopy(new FolderStorage(folder.resolve("tool")), id);
-    new ShowUpload(source, minio.storage, id).run(VersionOrder.BY_STORAGE, _ -> {});
+    new ShowUpload(source, minio.storage, id).run(_ -> {});
     assertThat(lumen(0, "shows")).contains(id + ") is kept off sale");
 
     lumen(0, "publish", id, "--keep");
@@ -282,16 +281,16 @@ class OddBucketIT {
   }
 
   @Test
-  void aVersionThatCannotBeReadIsNeitherPassedOverNorCalledUnknown() throws IOException {
+  void aRequestedVersionThatCannotBeReadIsNotOnSaleYetNorCalledUnknown() throws IOException {
     String first = publish("unread");
     gateway.manner =
         request -> request.contains("/manifest") && !request.contains(first) ? BUSY : null;
     String second = publishUnseen("unread");
     lumen(0, "shows");
 
-    assertThatThrownBy(() -> sold("unread")).hasMessageContaining(second + " cannot be read");
+    assertThat(sold("unread")).isEqualTo(first);
     assertThatThrownBy(() -> sold(second)).hasMessageContaining("cannot be read");
-    lumen(3, "ticket", "unread", "ann");
+    lumen(3, "ticket", second, "ann");
     assertThat(lumen(3, "unpublish", "unread")).contains("may be left");
     mend();
     lumen(0, "unpublish", "unread");
@@ -299,15 +298,19 @@ class OddBucketIT {
   }
 
   @Test
-  void originsSoonNoticeAShowThatReturnsUnannounced() throws IOException {
+  void originsSoonNoticeARequestWhichBringsBackNoUnpublishedShow() throws IOException {
     String id = publishUnseen("returning");
-    lumen(0, "unpublish", id);
-    publishUnseen("returning");
-
     await()
         .atMost(Duration.ofSeconds(20))
         .ignoreExceptions()
-        .until(() -> manifest("origin1", id) != null);
+        .until(() -> sold("returning").equals(id));
+    lumen(0, "unpublish", id);
+
+    assertThat(saidByUnseenPublish("returning")).contains("publish --keep");
+    assertThat(lumen(0, "shows")).contains(id + " --keep");
+    lumen(0, "publish", id, "--keep");
+
+    assertThat(manifest("origin1", id)).isNotNull();
   }
 
   @Test

@@ -96,8 +96,7 @@ class OwnFoldersIT {
             () -> assertThat(lumen("office", 0, "shows")).contains(id + ") is unfinished"));
     assertThatThrownBy(() -> sold("origin1", id)).hasMessageContaining("no show has this id");
     copy(id, "1");
-
-    assertThat(sold("origin1", "encore")).isEqualTo(id);
+    await().atMost(WAIT).ignoreExceptions().until(() -> sold("origin1", "encore").equals(id));
     try (Stream<Path> files = Files.walk(shows("origin1").resolve(id))) {
       assertThat(files.filter(file -> file.toString().endsWith(".pack"))).hasSize(12);
     }

@@ -11,6 +11,7 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.origin.Publisher;
 import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,11 +56,17 @@ class RepublishIT {
   }
 
   @Test
-  void aShowReturnsThoughNoNodeRanWhenItWasPublishedAgain() throws IOException {
+  void aShowThatWasPublishedAgainWhileNoNodeRanReturnsByTheCommandThatWasNamed()
+      throws IOException {
     lumen(0, "unpublish", id);
     stop();
-    publish();
+    assertThat(publish()).contains("publish --keep");
     log = new LogMajority(file);
+    startOrigins();
+    assertThat(lumen(0, "shows")).contains(id + " --keep");
+    lumen(0, "publish", id, "--keep");
+
+    stopOrigins();
     assertTheShowStays();
   }
 
@@ -96,7 +103,7 @@ class RepublishIT {
     startOrigins();
 
     assertThat(lumen(0, "shows"))
-        .contains(id + ") is kept off sale", "publish --keep")
+        .contains(id + ") is kept off sale", id + " --keep")
         .doesNotContain("origin1,origin2  " + id);
     if (keep) {
       lumen(0, "publish", "encore", "--keep");
@@ -153,6 +160,23 @@ class RepublishIT {
                 assertThat(lumen(0, "shows"))
                     .containsPattern("(?m)^opener")
                     .containsPattern("(?m)^encore"));
+  }
+
+  @Test
+  void aShowThatAnotherToolBringsInGoesOnSaleOnlyWholeAndByACommand() throws IOException {
+    Path studio = folder.resolve("studio");
+    String next = new Publisher(studio).publish("encore", 2, 2, 0.01, _ -> {}).id().toString();
+    Path incoming = Files.createDirectories(cluster.settings().shows().resolve(".incoming"));
+    Path copy = Files.move(studio.resolve(next), incoming.resolve(next));
+    Path last = Files.move(copy.resolve("1/5.pack"), folder.resolve("last"));
+
+    assertThat(lumen(2, "publish", next, "--keep")).contains("finish copying");
+    Files.move(last, copy.resolve("1/5.pack"));
+    assertThat(lumen(0, "shows")).doesNotContain(next);
+    lumen(0, "publish", next, "--keep");
+
+    assertThat(lumen(0, "shows")).containsSubsequence("origin1,origin2  " + next, id);
+    assertThat(incoming).isEmptyDirectory();
   }
 
   @Test

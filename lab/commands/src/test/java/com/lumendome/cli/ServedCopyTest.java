@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.files.Folders;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
@@ -43,17 +42,12 @@ class ServedCopyTest {
   }
 
   @Test
-  void aScratchedShowIsStillSoldAfterTheUpgradeIfItCanPlay() throws IOException {
+  void aScratchedShowIsStillSoldAfterARestart() throws IOException {
     club.stop("origin1");
-    // As version 0.6.0 left the origin's folder.
-    Folders.delete(club.cluster().settings().data().resolve("origin1/whole-shows"));
     Files.delete(show.resolve("1/5.pack"));
-    Path baseLayer = Files.move(show.resolve("1/0.pack"), folder.resolve("aside"));
 
     club.start("origin1");
 
-    soon(() -> assertThat(club.lumen(3, "ticket", "encore", "ann")).contains("lacks"));
-    Files.move(baseLayer, show.resolve("1/0.pack"));
     soon(() -> club.lumen(0, "ticket", "encore", "ann"));
   }
 

@@ -253,6 +253,7 @@ class TwinsIT {
                   new CatalogueChange.Copy(id, "encore", 4, 0.01, date, id, film), false));
     }
     Files.move(studio.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
+    InProcess.lumen(folder.resolve("cluster.yaml"), 0, "shows");
     return id;
   }
 

@@ -3,11 +3,8 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
-import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -16,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Gatherers;
 import org.apache.commons.io.file.PathUtils;
 
 /**
@@ -27,40 +23,22 @@ import org.apache.commons.io.file.PathUtils;
  */
 public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
   /**
-   * Those that have lost their manifest or their date, for a publisher that cannot ask the
-   * catalogue. Only their recipe tells that they are versions of this title.
+   * For a publisher that cannot ask the catalogue. Of one that has lost its manifest, only the
+   * recipe tells the title.
    */
-  public static List<EarlierEncoding> besides(
-      Set<String> listedIds, ShowStorage storage, Copy published, ShowMaker today)
-      throws IOException {
-    List<StoredCopy> ofThisFilm =
-        StoredCopy.among(storage.names("")).stream()
-            .filter(folder -> !listedIds.contains(StoredCopy.idOf(folder)))
-            .map(folder -> new StoredCopy(storage, folder))
-            .gather(
-                Gatherers.mapConcurrent(
-                    TimedRead.AT_ONCE,
-                    (StoredCopy copy) -> Optional.of(copy).filter(it -> hasFilmOf(published, it))))
-            .flatMap(Optional::stream)
-            .toList();
+  public static List<EarlierEncoding> storedBeside(
+      Copy published, ShowStorage storage, ShowMaker today) throws IOException {
     List<EarlierEncoding> found = new ArrayList<>();
-    for (StoredCopy copy : ofThisFilm) {
+    for (StoredCopy copy : StoredCopy.ofFilm(storage, today.film().orElseThrow())) {
+      boolean ofThisTitle = copy.title().equals(published.title()) && copy.date().isPresent();
       for (ShowMaker earlier : today.earlierReleases()) {
-        if (copy.hasRecipe(earlier.recipe())) {
-          found.add(new EarlierEncoding(entryOf(copy, published), copy));
-        }
+        ofThisTitle |= copy.hasRecipe(earlier.recipe());
+      }
+      if (ofThisTitle && !copy.folder().startsWith(published.id())) {
+        found.add(new EarlierEncoding(entryOf(copy, published), copy));
       }
     }
     return found;
-  }
-
-  private static boolean hasFilmOf(Copy published, StoredCopy copy) {
-    try {
-      return TimedRead.within(TimedRead.BRIEF, copy::film)
-          .equals(Optional.ofNullable(published.film()));
-    } catch (IOException unreadable) {
-      return false;
-    }
   }
 
   private static ShowEntry entryOf(StoredCopy copy, Copy like) throws IOException {
@@ -84,7 +62,8 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
         List.of(date),
         List.of(),
         List.of(),
-        like.film());
+        like.film(),
+        List.of());
   }
 
   /**
@@ -94,9 +73,7 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
     int segments = entry.seconds();
     Optional<Catalog> stored = catalog();
     Set<Integer> intact =
-        stored.isEmpty()
-            ? Set.of()
-            : EachSegment.matching(segments, work.progress(), it -> isIntact(it, stored.get()));
+        stored.isEmpty() ? Set.of() : copy.intactSegments(stored.get(), work.progress());
     if (intact.size() < segments) {
       ShowFolder sound = work.folder();
       Catalog catalog =
@@ -109,16 +86,15 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
         }
       }
       if (stored.isEmpty()) {
-        FilmCoding film = Objects.requireNonNull(entry.film());
-        new FilmNotes(film, film, false).writeTo(copy);
+        copy.writeFilm(Objects.requireNonNull(entry.film()), null);
         copy.write("catalog", catalog.encode());
         copy.write("manifest", catalog.manifest().encode());
       }
       notes.accept("mended " + entry.id() + ", an earlier encoding of this film");
     }
     if (copy.date().isEmpty() && !entry.copies().isEmpty()) {
-      // A new date would make it the title's newest version.
-      copy.date(entry.copies().getLast());
+      // The catalogue knows the copy by this date.
+      copy.label(new CopyLabel(entry.copies().getLast(), false, 0));
     }
   }
 
@@ -153,15 +129,9 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
 
   private Optional<Catalog> catalog() {
     try {
-      return Optional.of(Catalog.decode(copy.manifest(), ByteBuffer.wrap(copy.read("catalog"))));
+      return Optional.of(copy.catalog());
     } catch (IOException | BadInputException damaged) {
       return Optional.empty();
     }
-  }
-
-  private boolean isIntact(int segment, Catalog catalog) {
-    return SegmentFiles.isIntact(
-        name -> new ByteArrayInputStream(copy.read(segment + "/" + name)),
-        catalog.indexDigest(segment));
   }
 }

@@ -1,8 +1,10 @@
 package com.lumendome.origin;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.files.AtomicFiles;
@@ -24,7 +26,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -119,28 +121,29 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
-  public boolean hasEveryFile(String folder, int segments) throws IOException {
-    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments, Grid.LEVELS).passes();
+  public OptionalInt shortSegment(String folder, int from) throws IOException {
+    ShowFolder show = new ShowFolder(path.resolve(folder));
+    int segments = show.readCatalog().manifest().segments();
+    for (int i = 0; i < segments; i++) {
+      if (isShort(show, (from + i) % segments)) {
+        return OptionalInt.of((from + i) % segments);
+      }
+    }
+    return OptionalInt.empty();
   }
 
-  @Override
-  public boolean hasEveryBaseLayer(String folder, int segments) throws IOException {
-    return new ArrivalCheck(new ShowFolder(path.resolve(folder)), segments, 1).passes();
-  }
-
-  /** No tool can copy the time of a file's last change, and a mount keeps it. */
-  @Override
-  public String arrival(String folder) throws IOException {
-    Path manifest = new ShowFolder(path.resolve(folder)).manifest();
-    return Files.getAttribute(manifest, "unix:ctime").toString();
-  }
-
-  /** A new file may get a deleted one's number and its source's date, but not its time of birth. */
-  @Override
-  public String identity(String folder) throws IOException {
-    Path manifest = new ShowFolder(path.resolve(folder)).manifest();
-    return new TreeMap<>(Files.readAttributes(manifest, "unix:ino,creationTime,lastModifiedTime"))
-        .toString();
+  private static boolean isShort(ShowFolder show, int segment) throws IOException {
+    try {
+      SegmentIndex index = show.readIndex(segment);
+      for (int level = 0; level < Grid.LEVELS; level++) {
+        if (Files.size(show.pack(segment, level)) != index.packBytes(level)) {
+          return true;
+        }
+      }
+      return false;
+    } catch (NoSuchFileException | BadInputException unfinished) {
+      return true;
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.HttpError;
@@ -46,6 +47,22 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
    * @param silent why each of the others did not say, by its id
    */
   public record Sightings(List<OriginServer.Sighting> seen, Map<String, String> silent) {
+    public List<Copy> whole() {
+      return seen.stream().flatMap(each -> each.whole().stream()).distinct().toList();
+    }
+
+    /** What an unpublishing must name, since the catalogue may not know a copy's date. */
+    public List<UnfinishedShow> remnants() {
+      return Stream.concat(
+              unfinished().stream(),
+              whole().stream()
+                  .map(
+                      it ->
+                          new UnfinishedShow(
+                              it.id(), it.title(), it.folder(), it.date(), null, true, false)))
+          .toList();
+    }
+
     public List<UnfinishedShow> unfinished() {
       return seen.stream().flatMap(each -> each.unfinished().stream()).distinct().toList();
     }
@@ -55,7 +72,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     return holdings().shows();
   }
 
-  /** Has each origin list its storage, read this show again, and publish what is new. */
+  /** Has each origin list its storage, read this show again, and commit any requests. */
   public Sightings look(String idOrTitle) {
     OriginServer.Named show = new OriginServer.Named(idOrTitle);
     return sightings(
@@ -67,7 +84,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     return sightings(
         id ->
             new OriginServer.Sighting(
-                false,
+                List.of(),
                 List.of(client.get(id, OriginServer.UNFINISHED_PATH, UnfinishedShow[].class))));
   }
 

@@ -5,6 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.node.fill.SendQueue;
 import com.lumendome.node.fill.SourceLoad;
@@ -31,9 +32,9 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -72,8 +73,12 @@ public final class OriginServer {
     }
   }
 
-  /** Whether the origin has a whole copy of the id that was named, and what is not on sale. */
-  public record Sighting(boolean holds, List<UnfinishedShow> unfinished) {}
+  /** The origin's whole copies of the show that was named, and all that is not on sale. */
+  public record Sighting(List<Copy> whole, List<UnfinishedShow> unfinished) {
+    public Sighting {
+      whole = Objects.requireNonNullElse(whole, List.of());
+    }
+  }
 
   /** Stays in a core's cache between the read and TLS. */
   private static final int PIECE_BYTES = 256 << 10;
@@ -104,13 +109,11 @@ public final class OriginServer {
     this.storage = storage;
     this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
-    stored =
-        new StoredShows(
-            storage, ownFolder(node), threads, access.log(), access::informed, node.parts());
+    stored = new StoredShows(storage, threads, access.log(), access::informed, node.parts());
     Unpublisher unpublisher = node.own(new Unpublisher(storage, threads, stored, node.parts()));
     access.reportWorkLeftWith(unpublisher::workLeft);
     watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
-    shows = new ShowList(storage, threads, stored, watch::awaitFirstScan);
+    shows = new ShowList(storage, stored, watch::awaitFirstScan);
     link =
         node.pacedLink(
             () ->
@@ -126,12 +129,8 @@ public final class OriginServer {
   }
 
   public static void install(Node node, ShowStorage storage) {
-    WholeCopies.noteAnyUpgrade(ownFolder(node));
-    install(node, storage, NodeAccess.install(node));
-  }
 
-  private static Path ownFolder(Node node) {
-    return node.cluster().settings().data().resolve(node.id());
+    install(node, storage, NodeAccess.install(node));
   }
 
   static void install(Node node, ShowStorage storage, NodeAccess access) {

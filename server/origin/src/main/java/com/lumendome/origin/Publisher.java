@@ -10,7 +10,10 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.node.catalogue.Av1Rule;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import java.io.IOException;
@@ -19,7 +22,6 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -38,21 +40,24 @@ public final class Publisher {
   /** A file takes up to a block more than its length. A segment has seven, and a folder. */
   private static final int SLACK_BYTES_A_SEGMENT = 8 * 4_096;
 
+  /** Where another tool puts a show that is to be {@link #bringIn brought in}. */
+  public static final String INCOMING = ".incoming";
+
   private static final int MENDING_TRIES = 3;
 
   private final FolderStorage shows;
   private final Drafts drafts;
-  private final VersionOrder order;
+
   private final Consumer<String> notes;
 
   public Publisher(Path shows) {
-    this(shows, VersionOrder.BY_STORAGE, _ -> {});
+    this(shows, _ -> {});
   }
 
-  public Publisher(Path shows, VersionOrder order, Consumer<String> notes) {
+  public Publisher(Path shows, Consumer<String> notes) {
     this.shows = new FolderStorage(shows);
     this.drafts = new Drafts(this.shows);
-    this.order = order;
+
     this.notes = notes;
   }
 
@@ -101,8 +106,19 @@ public final class Publisher {
     return publish(new SyntheticShow(title, seed, seconds, byteScale), progress);
   }
 
-  /** {@code progress} is told how many segments are done, on the calling thread. */
+  /** Stores a show, and leaves a request that the origins commit it. */
   public Manifest publish(ShowMaker maker, IntConsumer progress) throws IOException {
+    Copy copy = store(maker, Av1Rule.IF_IT_DISPLACES_NONE, progress);
+    new LatestPublish(shows).request(copy.folder(), ShowEntry.unknown(copy.id()));
+    return new StoredCopy(shows, copy.folder()).manifest();
+  }
+
+  /**
+   * Stores a show, which is not on sale until the caller has committed it or left a request.
+   *
+   * @param progress is told how many segments are done, on the calling thread
+   */
+  public Copy store(ShowMaker maker, Av1Rule withoutTwin, IntConsumer progress) throws IOException {
     try {
       Files.createDirectories(shows.path());
     } catch (IOException e) {
@@ -111,7 +127,79 @@ public final class Publisher {
     if (!Files.isWritable(shows.path())) {
       throw new BadInputException("this user may not write to " + shows.path());
     }
-    return locked(new Job(maker, maker.recipe(), progress)::run);
+    return locked(new Job(maker, maker.recipe(), withoutTwin, progress)::run);
+  }
+
+  /**
+   * Checks every byte of a copy that another tool has made, and stores it as {@link #store} would.
+   *
+   * @param copy lies in {@link #INCOMING}, or among the shows
+   */
+  public Copy bringIn(StoredCopy copy, IntConsumer progress) throws IOException {
+    return locked(
+        () -> {
+          Catalog catalog = copy.requireIntact(progress);
+          ShowFolder source =
+              new ShowFolder(((FolderStorage) copy.storage()).path().resolve(copy.folder()));
+          CopyLabel label = CopyLabel.unrequested();
+          if (copy.storage().equals(shows)) {
+            relabel(copy, label);
+            return copy.describe(catalog.manifest(), label.date());
+          }
+          EachSegment.map(
+              catalog.manifest().segments(),
+              _ -> {},
+              segment -> new SegmentFiles(source, segment).sync());
+          AtomicFiles.sync(source.catalog());
+          AtomicFiles.sync(source.manifest());
+          putInPlace(source, catalog, label);
+          Folders.delete(source.path());
+          return stored(catalog, label);
+        });
+  }
+
+  private ShowFolder placeOf(Catalog catalog) throws IOException {
+    return new ShowFolder(shows.path().resolve(shows.placeOf(catalog.manifest().id()).folder()));
+  }
+
+  /** Mends the show's other folders too, since origins may serve any. */
+  private Copy stored(Catalog catalog, CopyLabel label) throws IOException {
+    ShowFolder sound = placeOf(catalog);
+    for (String name : shows.foldersOf(catalog.manifest().id().toString())) {
+      ShowFolder other = new ShowFolder(shows.path().resolve(name));
+      if (!other.equals(sound) && Files.isDirectory(other.path())) {
+        new ShowMending(other, sound, catalog).all();
+      }
+    }
+    return shows.placeOf(catalog.manifest().id()).describe(catalog.manifest(), label.date());
+  }
+
+  /** Renames a sound copy into place, or mends from it the one that is there. */
+  private void putInPlace(ShowFolder sound, Catalog catalog, CopyLabel label) throws IOException {
+    StoredCopy copy = shows.placeOf(catalog.manifest().id());
+    ShowFolder place = placeOf(catalog);
+    if (!Files.isDirectory(place.path())) {
+      Files.deleteIfExists(sound.path().resolve(StoredCopy.STAMP_FILE));
+      AtomicFiles.write(sound.published(), label.text().getBytes(UTF_8));
+      Folders.delete(place.path());
+      Files.move(sound.path(), place.path(), StandardCopyOption.ATOMIC_MOVE);
+    } else {
+      // An origin may take the copy away, label and all, for an unpublishing that came before.
+      for (int tries = 0; tries == 0 || !copy.label().equals(Optional.of(label)); tries++) {
+        if (tries == MENDING_TRIES) {
+          throw new IOException("the show is being unpublished; publish it again after that");
+        }
+        relabel(copy, label);
+        new ShowMending(place, sound, catalog).all();
+      }
+    }
+    AtomicFiles.sync(shows.path());
+  }
+
+  /** Makes it a new copy, which no unpublishing of any release has withdrawn. */
+  private void relabel(StoredCopy copy, CopyLabel label) throws IOException {
+    Files.deleteIfExists(shows.path().resolve(copy.folder(), StoredCopy.STAMP_FILE));
+    copy.label(label);
   }
 
   /** For after the film's {@link #publish}. The show may lie in any storage. */
@@ -152,23 +240,25 @@ public final class Publisher {
   private final class Job {
     private final ShowMaker maker;
     private final Digest recipe;
+    private final Av1Rule withoutTwin;
     private final IntConsumer progress;
     private final ShowFolder draft = new ShowFolder(shows.path().resolve(Drafts.CURRENT));
 
-    Job(ShowMaker maker, Digest recipe, IntConsumer progress) {
+    Job(ShowMaker maker, Digest recipe, Av1Rule withoutTwin, IntConsumer progress) {
+      this.withoutTwin = withoutTwin;
       this.maker = maker;
       this.recipe = recipe;
       this.progress = progress;
     }
 
-    Manifest run() throws IOException {
+    Copy run() throws IOException {
       drafts.takeUp(recipe, notes);
       try {
         Optional<Catalog> earlier = findEarlier();
-        Catalog show = earlier.isPresent() && repair(earlier.get()) ? earlier.get() : create();
-        mendOtherCopies(show);
+        Optional<Copy> repaired = earlier.isPresent() ? repair(earlier.get()) : Optional.empty();
+        Copy copy = repaired.isPresent() ? repaired.get() : create();
         drafts.delete(Drafts.CURRENT);
-        return show.manifest();
+        return copy;
       } finally {
         if (!maker.isWorthResuming() || !Files.exists(draft.segment(0))) {
           drafts.delete(Drafts.CURRENT);
@@ -195,76 +285,36 @@ public final class Publisher {
       }
     }
 
-    private ShowFolder placeOf(Catalog catalog) throws IOException {
-      return new ShowFolder(shows.path().resolve(shows.placeOf(catalog.manifest().id()).folder()));
-    }
-
-    /** Origins may serve any folder of the show. */
-    private void mendOtherCopies(Catalog catalog) throws IOException {
-      ShowFolder sound = placeOf(catalog);
-      for (String name : shows.foldersOf(catalog.manifest().id().toString())) {
-        ShowFolder other = new ShowFolder(shows.path().resolve(name));
-        if (!other.equals(sound) && Files.isDirectory(other.path())) {
-          new ShowMending(other, sound, catalog).all();
-        }
-      }
-    }
-
-    private void writeFilm(StoredCopy copy, Manifest show) throws IOException {
+    private void writeFilm(StoredCopy copy) throws IOException {
       for (FilmCoding made : maker.film().stream().toList()) {
-        order.filmOf(shows, show, made).writeTo(copy);
+        copy.writeFilm(made, withoutTwin);
       }
     }
 
-    private Catalog create() throws IOException {
+    private Copy create() throws IOException {
       Path title = draft.path().resolve(UnfinishedShow.TITLE_FILE);
       AtomicFiles.write(title, maker.title().getBytes(UTF_8));
       AtomicFiles.write(draft.recipe(), (recipe + "\n").getBytes(UTF_8));
       int segments = maker.write(ShowDraft.resumed(shows.path(), draft, 0, progress));
       Catalog catalog = maker.catalog(draft, segments);
-      writeFilm(new StoredCopy(shows, Drafts.CURRENT), catalog.manifest());
+      writeFilm(new StoredCopy(shows, Drafts.CURRENT));
       AtomicFiles.write(draft.manifest(), catalog.manifest().encode());
       AtomicFiles.write(draft.catalog(), catalog.encode());
       Files.delete(title);
-      putInPlace(catalog, order.nextDate(shows, catalog.manifest()));
-      return catalog;
+      CopyLabel label = CopyLabel.unrequested();
+      putInPlace(draft, catalog, label);
+      writeFilm(shows.placeOf(catalog.manifest().id()));
+      return stored(catalog, label);
     }
 
-    private void putInPlace(Catalog catalog, Instant date) throws IOException {
-      StoredCopy copy = shows.placeOf(catalog.manifest().id());
-      ShowFolder place = new ShowFolder(shows.path().resolve(copy.folder()));
-      if (!Files.isDirectory(place.path())) {
-        new StoredCopy(shows, Drafts.CURRENT).date(date);
-        Folders.delete(place.path());
-        Files.move(draft.path(), place.path(), StandardCopyOption.ATOMIC_MOVE);
-      } else {
-        // An origin may take the copy away, date and all, for an unpublishing that came before.
-
-        for (int tries = 0; tries == 0 || !copy.date().equals(Optional.of(date)); tries++) {
-          if (tries == MENDING_TRIES) {
-            throw new IOException("the show is being unpublished; publish it again after that");
-          }
-          redate(copy, date);
-          new ShowMending(place, draft, catalog).all();
-        }
-      }
-      AtomicFiles.sync(shows.path());
-    }
-
-    /** Makes it a new copy, which no unpublishing of any release has withdrawn. */
-    private void redate(StoredCopy copy, Instant date) throws IOException {
-      Files.deleteIfExists(shows.path().resolve(copy.folder(), StoredCopy.STAMP_FILE));
-      copy.date(date);
-    }
-
-    /** False if an origin took the copy away, for an unpublishing that came before the date. */
-    private boolean repair(Catalog catalog) throws IOException {
+    /**
+     * Empty if an origin took the copy away, for an unpublishing that came before its new label.
+     */
+    private Optional<Copy> repair(Catalog catalog) throws IOException {
       StoredCopy copy = shows.placeOf(catalog.manifest().id());
       ShowFolder show = new ShowFolder(shows.path().resolve(copy.folder()));
       int segments = catalog.manifest().segments();
-      Set<Integer> intact =
-          EachSegment.matching(
-              segments, progress, s -> new SegmentFiles(show, s).isIntact(catalog.indexDigest(s)));
+      Set<Integer> intact = copy.intactSegments(catalog, progress);
       // Inside the show, which may be a link to another disk.
       ShowFolder mended = new ShowFolder(show.path().resolve(Drafts.CURRENT));
       try {
@@ -280,9 +330,10 @@ public final class Publisher {
       } finally {
         Folders.delete(mended.path());
       }
-      writeFilm(copy, catalog.manifest());
-      redate(copy, order.nextDate(shows, catalog.manifest()));
-      return Files.exists(show.manifest());
+      writeFilm(copy);
+      CopyLabel label = CopyLabel.unrequested();
+      relabel(copy, label);
+      return Files.exists(show.manifest()) ? Optional.of(stored(catalog, label)) : Optional.empty();
     }
   }
 }

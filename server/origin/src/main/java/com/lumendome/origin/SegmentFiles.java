@@ -86,12 +86,13 @@ public record SegmentFiles(ShowFolder show, int segment) {
     }
   }
 
-  private void sync() throws IOException {
+  SegmentFiles sync() throws IOException {
     for (int level = 0; level < LEVELS; level++) {
       AtomicFiles.sync(show.pack(segment, level));
     }
     AtomicFiles.sync(show.index(segment));
     AtomicFiles.sync(show.segment(segment));
+    return this;
   }
 
   /** Whether every byte can be read, and is the one that {@code indexDigest} vouches for. */

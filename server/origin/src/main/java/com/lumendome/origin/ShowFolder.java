@@ -18,7 +18,7 @@ public record ShowFolder(Path path) {
     return path.resolve("catalog");
   }
 
-  /** See {@link VersionOrder}. */
+  /** See {@link CopyLabel}. */
   public Path published() {
     return path.resolve(StoredCopy.DATE_FILE);
   }

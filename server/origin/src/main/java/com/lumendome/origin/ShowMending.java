@@ -27,10 +27,15 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
           return intact;
         });
     swap(sound.catalog(), show.catalog());
-    swap(sound.recipe(), show.recipe());
-    for (String note : FilmNotes.FILES) {
-      if (Files.exists(sound.path().resolve(note))) {
-        swap(sound.path().resolve(note), show.path().resolve(note));
+
+    if (Files.exists(sound.recipe())) {
+      swap(sound.recipe(), show.recipe());
+    }
+    // The show's own may name a film that the sound copy does not know.
+    for (String note : StoredCopy.FILM_FILES) {
+      Path own = show.path().resolve(note);
+      if (Files.exists(sound.path().resolve(note)) && !Files.isRegularFile(own)) {
+        swap(sound.path().resolve(note), own);
       }
     }
     swap(sound.manifest(), show.manifest());

@@ -8,6 +8,7 @@ import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 
 /**
  * Where published shows lie. A path is {@code <folder>/<file>}. Calls block, perhaps for ever, and
@@ -43,26 +44,13 @@ public interface ShowStorage {
   /** The {@link StoredCopy folders} in which there may be something of this show. */
   List<String> foldersOf(String id) throws IOException;
 
-  /** False while a tool is still copying the show in. Sites check what is in the files. */
-  boolean hasEveryFile(String folder, int segments) throws IOException;
-
-  /** Whether the show can play to its end, if not always sharp. */
-  default boolean hasEveryBaseLayer(String folder, int segments) throws IOException {
-    return hasEveryFile(folder, segments);
-  }
-
-  /** Differs once a copy has been put there anew. Empty if the storage cannot tell. */
-  default String arrival(String folder) throws IOException {
-    return "";
-  }
-
   /**
-   * Tells a new copy from one whose {@link #arrival} only a chmod or a hard link has moved. It may
-   * also differ after a mount. Empty if the storage cannot tell.
+   * A segment that has a file missing, or one whose length is not what its index says. Sites check
+   * what is in the files.
+   *
+   * @param from where to begin, which is best the last answer
    */
-  default String identity(String folder) throws IOException {
-    return "";
-  }
+  OptionalInt shortSegment(String folder, int from) throws IOException;
 
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;

@@ -3,6 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
 import com.lumendome.node.MachineLoop;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.origin.ShowStorage.Span;
 import java.io.EOFException;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows an origin's storage, also while nobody asks for a show. A bucket bills a listing at
- * twelve times a read, so between listings it reads only the {@link UnpublishMarks#news}.
+ * twelve times a read, so between listings it reads only the {@link LatestPublish}.
  */
 final class StorageWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
@@ -29,7 +30,6 @@ final class StorageWatch implements AutoCloseable {
   private static final int WAIT_MS = StoredShows.LISTING_WAIT_MS;
 
   private static final Duration STARTING_STEP = Duration.ofMillis(50);
-  private static final int STARTING_STEPS = 60;
 
   private static final String READING = "the reading of shows";
 
@@ -41,11 +41,13 @@ final class StorageWatch implements AutoCloseable {
   private final Thread watcher = Thread.ofVirtual().name("storage-watch").unstarted(this::watch);
   private final AtomicReference<@Nullable String> failedPath = new AtomicReference<>();
   private final CompletableFuture<Boolean> firstScan = new CompletableFuture<>();
+  private volatile boolean listed;
   private volatile @Nullable String failure;
 
   // The watcher's thread only.
   private long listDueUs = MachineLoop.nowUs();
   private String lastNews = "";
+  private long lastSerials;
 
   StorageWatch(
       ShowStorage storage,
@@ -65,7 +67,7 @@ final class StorageWatch implements AutoCloseable {
   }
 
   Optional<String> notYetLooked() {
-    return firstScan.isDone() || failure != null
+    return listed || failure != null
         ? Optional.empty()
         : Optional.of("it has not yet listed " + storage.name());
   }
@@ -92,15 +94,17 @@ final class StorageWatch implements AutoCloseable {
 
   private void watch() {
     try {
-      // Without the catalogue, every show in a bucket would be read as a new one.
-      for (int waited = 0;
-          storage.isBucket() && waited < STARTING_STEPS && !stored.isInformed();
-          waited++) {
-        Thread.sleep(STARTING_STEP);
-      }
       while (true) {
         look(MachineLoop.nowUs());
-        Thread.sleep(stored.isInformed() ? PERIOD : PERIOD.dividedBy(4));
+        // Without the catalogue, every show would be read as a new one.
+        for (long steps = PERIOD.dividedBy(STARTING_STEP);
+            steps > 0 && !stored.isInformed();
+            steps--) {
+          Thread.sleep(STARTING_STEP);
+        }
+        if (firstScan.isDone() || failure != null) {
+          Thread.sleep(PERIOD);
+        }
       }
     } catch (InterruptedException closed) {
       Thread.currentThread().interrupt();
@@ -113,17 +117,14 @@ final class StorageWatch implements AutoCloseable {
       parts.works(READING);
     }
     try {
-      if (!storage.isBucket() || hasNews() || nowUs >= listDueUs) {
-        listDueUs = nowUs;
-        List<String> names = stored.scan(() -> firstScan.complete(true));
-        failure = null;
-        parts.works(storage.name());
-        if (followUp(names)) {
-          listDueUs = nowUs + BUCKET_LISTING_PERIOD_US;
-        }
-      } else {
-        followUp(List.of());
+      if (stored.isInformed()) {
+        follow(nowUs);
+      } else if (!listed || failure != null) {
+        stored.list();
       }
+      listed = true;
+      failure = null;
+      parts.works(storage.name());
     } catch (InterruptedIOException closing) {
       // The sleep that follows ends the thread.
     } catch (IOException | RuntimeException e) {
@@ -132,32 +133,29 @@ final class StorageWatch implements AutoCloseable {
     }
   }
 
-  /** False if that must wait for the control log, whose absence the status names by itself. */
-  private boolean followUp(List<String> names) throws IOException {
-    if (!stored.isInformed()) {
-      return false;
+  private void follow(long nowUs) throws IOException {
+    boolean news = hasNews();
+    long serials = stored.catalogue().unpublished().stream().mapToLong(ShowEntry::serial).sum();
+    if (!storage.isBucket() || news || serials != lastSerials || nowUs >= listDueUs) {
+      listDueUs = nowUs;
+      unpublisher.review(stored.look(_ -> news && !storage.isBucket()));
+      listDueUs = nowUs + BUCKET_LISTING_PERIOD_US;
+      lastSerials = serials;
+      firstScan.complete(true);
     }
-    unpublisher.followCatalogue();
-    unpublisher.review(names);
     try {
-      stored.offer();
-      return true;
+      stored.commitRequests();
     } catch (HttpError logIsDown) {
-      return false;
+      // The status names that by itself.
     }
   }
 
-  /** True also if it cannot be read, since a listing then tells whether the bucket fails. */
+  /** True also if it cannot be read, since a listing then tells whether the storage fails. */
   private boolean hasNews() {
-    UnpublishMarks marks = new UnpublishMarks(storage);
     try {
-      String news = threads.call(UnpublishMarks.FOLDER, WAIT_MS, marks::news);
-      if (news.equals(lastNews)) {
-        return false;
-      }
-      lastNews = news;
-      stored.forgetReadings();
-      return true;
+      String last = lastNews;
+      lastNews = threads.call(LatestPublish.PATH, WAIT_MS, new LatestPublish(storage)::read);
+      return !lastNews.equals(last);
     } catch (IOException | RuntimeException e) {
       return true;
     }

@@ -3,23 +3,30 @@ package com.lumendome.origin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.file.NoSuchFileException;
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The small files of one copy of a show.
@@ -33,10 +40,17 @@ public record StoredCopy(ShowStorage storage, String folder) {
   /** Releases up to 0.5.0 wrote it, and knew a copy by it. */
   public static final String STAMP_FILE = "after-unpublish";
 
-  private static final String PAIRED_FILE = "paired";
+  private static final String FILM_FILE = "film";
 
-  /** A later date is damaged, and might leave no room for the next version's. */
-  private static final Instant END = Instant.parse("9999-01-01T00:00:00Z");
+  /** A line for each further film that has given the same show. */
+  private static final String OTHER_FILMS_FILE = "made-from";
+
+  // An AV1 copy has the file of its Av1Rule, if that is not the usual one.
+  private static final String ALWAYS_FILE = "av1-only";
+  private static final String NEVER_FILE = "paired";
+
+  static final List<String> FILM_FILES =
+      List.of(FILM_FILE, OTHER_FILMS_FILE, ALWAYS_FILE, NEVER_FILE);
 
   private static final int ID_LENGTH = 64;
   private static final Pattern FOLDER = Pattern.compile("[0-9a-f]{64}(\\.[0-9]{1,18})?");
@@ -45,7 +59,42 @@ public record StoredCopy(ShowStorage storage, String folder) {
     return names.stream().filter(FOLDER.asMatchPredicate()).toList();
   }
 
-  static String idOf(String folder) {
+  /** The copies of this film, in its codec. */
+  public static List<StoredCopy> ofFilm(ShowStorage storage, FilmCoding film) throws IOException {
+    return readEach(
+        storage, copy -> copy.films().contains(film) ? Optional.of(copy) : Optional.empty());
+  }
+
+  public static List<StoredCopy> ofTitle(ShowStorage storage, String title) throws IOException {
+    return readEach(
+        storage, copy -> copy.title().equals(title) ? Optional.of(copy) : Optional.empty());
+  }
+
+  /** What a publisher reads of a copy that is not its own. */
+  interface Question<T> {
+    Optional<T> of(StoredCopy copy) throws IOException;
+  }
+
+  /** A copy that cannot be read soon is left out. */
+  static <T> List<T> readEach(ShowStorage storage, Question<T> question) throws IOException {
+    return among(storage.names("")).stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                TimedRead.AT_ONCE,
+                (String folder) -> new StoredCopy(storage, folder).briefly(question)))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private <T> Optional<T> briefly(Question<T> question) {
+    try {
+      return TimedRead.within(TimedRead.BRIEF, () -> question.of(this));
+    } catch (IOException unreadable) {
+      return Optional.empty();
+    }
+  }
+
+  public static String idOf(String folder) {
     return folder.substring(0, ID_LENGTH);
   }
 
@@ -58,21 +107,27 @@ public record StoredCopy(ShowStorage storage, String folder) {
     return manifest;
   }
 
-  /** Empty if it is missing or damaged. */
-  public Optional<Instant> date() throws IOException {
-    try {
-      return text(DATE_FILE).map(String::strip).map(Instant::parse).filter(END::isAfter);
-    } catch (DateTimeParseException damaged) {
-      return Optional.empty();
-    }
+  /** Throws {@link BadInputException} if it is damaged. */
+  Catalog catalog() throws IOException {
+    return Catalog.decode(manifest(), ByteBuffer.wrap(read("catalog")));
   }
 
-  public void date(Instant date) throws IOException {
-    write(DATE_FILE, (date + "\n").getBytes(UTF_8));
+  /** Empty if it is missing or damaged. */
+  Optional<CopyLabel> label() throws IOException {
+    return text(DATE_FILE).flatMap(CopyLabel::parse);
+  }
+
+  public Optional<Instant> date() throws IOException {
+    return label().map(CopyLabel::date);
+  }
+
+  public void label(CopyLabel label) throws IOException {
+    write(DATE_FILE, label.text().getBytes(UTF_8));
   }
 
   public Copy describe(Manifest manifest, Instant date) throws IOException {
-    FilmCoding film = manifest.video() == null ? null : film().orElse(null);
+    List<FilmCoding> films = manifest.video() == null ? List.of() : films();
+    FilmCoding film = films.isEmpty() ? null : films.getFirst();
     return new Copy(
         idOf(folder),
         manifest.title(),
@@ -80,36 +135,81 @@ public record StoredCopy(ShowStorage storage, String folder) {
         manifest.byteScale(),
         date,
         folder,
-        film);
+        film,
+        film != null && film.codec() == VideoCodec.AV1 ? rule() : null,
+        films.stream().skip(1).map(FilmCoding::source).toList());
   }
 
-  Optional<FilmCoding> film() throws IOException {
-    return text(FilmNotes.FILM_FILE).flatMap(FilmCoding::parse);
+  /** Adds to its {@link #films}. {@code withoutTwin} counts only for AV1. */
+  public void writeFilm(FilmCoding film, @Nullable Av1Rule withoutTwin) throws IOException {
+    List<String> all =
+        Stream.concat(films().stream(), Stream.of(film)).distinct().map(FilmCoding::text).toList();
+    write(FILM_FILE, all.getFirst().getBytes(UTF_8));
+    if (all.size() > 1) {
+      write(OTHER_FILMS_FILE, String.join("", all.subList(1, all.size())).getBytes(UTF_8));
+    }
+    if (film.codec() == VideoCodec.AV1
+        && (withoutTwin == Av1Rule.ALWAYS || withoutTwin == Av1Rule.NEVER)) {
+      write(withoutTwin == Av1Rule.ALWAYS ? ALWAYS_FILE : NEVER_FILE, "\n".getBytes(UTF_8));
+    }
+  }
+
+  /** Reads every byte, and throws {@link BadInputException} unless each is right. */
+  public Catalog requireIntact(IntConsumer progress) throws IOException {
+    String advice = "; finish copying it, or copy it again";
+    try {
+      Catalog catalog = catalog();
+      int segments = catalog.manifest().segments();
+      int lacking = segments - intactSegments(catalog, progress).size();
+      if (lacking > 0) {
+        throw new BadInputException(
+            "%d of the copy's %d segments are missing or damaged%s"
+                .formatted(lacking, segments, advice));
+      }
+      return catalog;
+    } catch (NoSuchFileException e) {
+      throw new BadInputException("the copy lacks " + e.getFile() + advice, e);
+    }
+  }
+
+  Set<Integer> intactSegments(Catalog catalog, IntConsumer progress) throws IOException {
+    return EachSegment.matching(
+        catalog.manifest().segments(),
+        progress,
+        segment ->
+            SegmentFiles.isIntact(
+                name ->
+                    Channels.newInputStream(
+                        storage.open(folder + "/" + segment + "/" + name, "").bytes()),
+                catalog.indexDigest(segment)));
+  }
+
+  private Av1Rule rule() throws IOException {
+    return text(ALWAYS_FILE).isPresent()
+        ? Av1Rule.ALWAYS
+        : text(NEVER_FILE).isPresent() ? Av1Rule.NEVER : Av1Rule.IF_IT_DISPLACES_NONE;
+  }
+
+  /** Every film that has given this copy, beginning with the first. */
+  public List<FilmCoding> films() throws IOException {
+    return Stream.concat(text(FILM_FILE).stream(), text(OTHER_FILMS_FILE).stream())
+        .flatMap(String::lines)
+        .flatMap(line -> FilmCoding.parse(line).stream())
+        .distinct()
+        .toList();
+  }
+
+  /** That of its manifest, or the one that an unfinished publish has left, or "". */
+  public String title() throws IOException {
+    try {
+      return manifest().title();
+    } catch (NoSuchFileException | BadInputException unfinishedOrDamaged) {
+      return workingTitle();
+    }
   }
 
   boolean hasRecipe(Digest recipe) throws IOException {
     return text("recipe").map(String::strip).equals(Optional.of(recipe.toString()));
-  }
-
-  /** See {@link FilmNotes#madeFrom}. */
-  public boolean wasAlsoMadeFrom(FilmCoding film) throws IOException {
-    return text(FilmNotes.MADE_FROM_FILE).flatMap(FilmCoding::parse).equals(Optional.of(film));
-  }
-
-  /** See {@link FilmNotes#av1Only}. */
-  boolean isAv1Only() throws IOException {
-    return text(FilmNotes.AV1_ONLY_FILE).isPresent();
-  }
-
-  /** Has origins that get this AV1 copy before its twin in H.264 wait for that. */
-  public void markAsPaired() throws IOException {
-    if (!isPaired() && date().isPresent()) {
-      write(PAIRED_FILE, "\n".getBytes(UTF_8));
-    }
-  }
-
-  boolean isPaired() throws IOException {
-    return text(PAIRED_FILE).isPresent();
   }
 
   byte[] read(String file) throws IOException {
@@ -127,7 +227,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
             && show.withdrawnStamps().contains(stamp().orElse(-1)));
   }
 
-  OptionalLong stamp() throws IOException {
+  private OptionalLong stamp() throws IOException {
     return text(STAMP_FILE).stream()
         .map(String::strip)
         .filter(stamp -> stamp.matches("[0-9]{1,18}"))

@@ -4,7 +4,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.Causes;
 import com.lumendome.node.FailingParts;
-import com.lumendome.node.MachineLoop;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
@@ -15,32 +14,30 @@ import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one origin has found in its storage. It offers the catalogue each whole copy that is new to
- * it, and remembers a copy whose files hang as it last was. Any thread may use it.
+ * What one origin last saw in its storage. That can withhold a sale, and puts nothing on sale: the
+ * requests that it finds go to the log. Any thread may use it, and only {@link #look} touches the
+ * storage.
  */
 final class StoredShows {
   /** At 25 ms each, 5,000 new shows are read in 2 s. */
   private static final int AT_ONCE = 128;
-
-  private static final long OVERDUE_US = 1_000_000;
 
   /** Storage that is merely slow has answered by then. */
   static final int LISTING_WAIT_MS = 8_000;
@@ -48,54 +45,62 @@ final class StoredShows {
   /**
    * The last look at a folder.
    *
-   * @param whole absent if the copy is missing, unfinished, damaged or unreadable
-   * @param damage why it is damaged or unreadable
+   * @param whole absent if the copy is unfinished, damaged or unread
+   * @param damage why it is damaged or unread
    * @param failed whether that is the storage's fault, and may pass
    */
-  record Reading(@Nullable FoundCopy whole, String title, @Nullable String damage, boolean failed) {
-    static Reading notWhole(String title, @Nullable String damage) {
-      return new Reading(null, title, damage, false);
-    }
+  record Reading(
+      String title,
+      @Nullable Instant date,
+      @Nullable Copy whole,
+      @Nullable String damage,
+      boolean failed) {
+    /** Of a copy that is about to be deleted. */
+    static final Reading WITHDRAWN = notWhole("", Instant.EPOCH, null);
 
-    boolean isUnread() {
-      return failed && whole == null;
+    static Reading notWhole(String title, @Nullable Instant date, @Nullable String damage) {
+      return new Reading(title, date, null, damage, false);
     }
   }
 
   private final ShowStorage storage;
-  private final WholeCopies wholeCopies;
   private final StorageThreads threads;
   private final ControlLog log;
   private final BooleanSupplier informed;
   private final FailingParts parts;
   private final Map<String, Reading> readings = new ConcurrentHashMap<>();
 
-  /** Known before the rest of a reading, which may fail. Half a reading would pass for no copy. */
-  private final Map<String, String> titles = new ConcurrentHashMap<>();
+  /** By folder, those of whole copies that the catalogue does not know yet. */
+  private final Map<String, Offer> requests = new ConcurrentHashMap<>();
 
-  /** A copy with a read that is overdue is not waited for again until that read ends. */
-  private final Map<String, Long> readingSinceUs = new ConcurrentHashMap<>();
+  /** The reads that have not ended, with what is known so far. None is begun twice. */
+  private final Map<String, Reading> underWay = new ConcurrentHashMap<>();
 
-  /** The folders of the last listing, by their show's id. */
-  private volatile Map<String, List<String>> listed = Map.of();
+  /**
+   * The folders of the first listing that have not been read. A catalogue has millions of files, so
+   * those on sale are trusted.
+   */
+  private final Set<String> fromTheStart = ConcurrentHashMap.newKeySet();
 
-  // Guarded by this. Listings and reads overlap, and the one that began last has the last word.
-  private long looks;
-  private long listedByLook;
-  private final Map<String, Long> readByLook = new HashMap<>();
+  /**
+   * Those that need no check of their files' lengths. One that loses a file after it stays on sale.
+   */
+  private final Set<String> checked = ConcurrentHashMap.newKeySet();
 
-  private final AtomicLong forgettings = new AtomicLong();
+  /** Where each other folder's check stopped. */
+  private final Map<String, Integer> shortAt = new ConcurrentHashMap<>();
+
+  /** The folders of the last listing, by their show's id. Null before the first. */
+  private volatile @Nullable Map<String, List<String>> listed;
 
   /** {@code informed} says whether the log holds what was unpublished before this origin began. */
   StoredShows(
       ShowStorage storage,
-      Path ownFolder,
       StorageThreads threads,
       ControlLog log,
       BooleanSupplier informed,
       FailingParts parts) {
     this.storage = storage;
-    wholeCopies = new WholeCopies(storage, ownFolder);
     this.threads = threads;
     this.log = log;
     this.informed = informed;
@@ -112,147 +117,109 @@ final class StoredShows {
   }
 
   Map<String, List<String>> listed() {
-    return listed;
+    return Objects.requireNonNullElse(listed, Map.of());
+  }
+
+  List<String> foldersOf(String id) {
+    return listed().getOrDefault(id, List.of());
+  }
+
+  Map<String, Reading> readings() {
+    return Collections.unmodifiableMap(readings);
   }
 
   Optional<Reading> reading(String folder) {
     return Optional.ofNullable(readings.get(folder));
   }
 
-  /** The folders of which the storage has not let it see a whole copy. */
-  List<String> unread() {
-    return readings.entrySet().stream()
-        .filter(read -> read.getValue().isUnread())
-        .map(Map.Entry::getKey)
-        .toList();
-  }
-
-  boolean isWhole(String folder) {
-    return reading(folder).map(Reading::whole).isPresent();
+  /** Sites may hold a show while the storage fails, so a read that fails withholds nothing. */
+  boolean holds(ShowEntry show) {
+    String folder = folderOf(show);
+    Reading last = readings.get(folder);
+    return foldersOf(show.id()).contains(folder)
+        && ((last != null && last.whole != null)
+            || ((last == null || last.failed)
+                && (storage.isBucket() || fromTheStart.contains(folder))));
   }
 
   /** Where the catalogue says, unless the show was copied from another storage under its name. */
   String folderOf(ShowEntry show) {
-    List<String> folders = listed.getOrDefault(show.id(), List.of());
+    List<String> folders = foldersOf(show.id());
     return folders.contains(show.folder())
         ? show.folder()
         : folders.stream()
-            .filter(folder -> !storage.isBucket() || holdsOneOf(folder, show.copies()))
+            .filter(
+                folder ->
+                    !storage.isBucket()
+                        || reading(folder)
+                            .map(Reading::whole)
+                            .filter(it -> show.copies().contains(it.date()))
+                            .isPresent())
             .findFirst()
             .orElse(show.folder());
   }
 
-  boolean holdsOneOf(String folder, List<Instant> dates) {
-    return reading(folder)
-        .map(Reading::whole)
-        .filter(whole -> dates.contains(whole.copy().date()))
-        .isPresent();
-  }
-
-  /** Has each copy read again before it is next sold. One that is {@link #unread} stays so. */
-  void forgetReadings() {
-    forgettings.incrementAndGet();
-    readings.values().removeIf(reading -> !reading.isUnread());
-    titles.clear();
-  }
-
-  /** For an answer that reads copies and then goes by them, which must not be forgotten between. */
-  <T> T withoutForgetting(Supplier<T> answer) {
-    long before = forgettings.get();
-    T given = answer.get();
-    return forgettings.get() == before ? given : answer.get();
-  }
-
-  /** Lists the storage and reads what is new, which in a bucket the catalogue tells. */
-  List<String> scan() throws IOException {
-    return scan(() -> {});
-  }
-
-  /** {@code titlesKnown} runs once a sale can tell what a title means, before the other reads. */
-  List<String> scan(Runnable titlesKnown) throws IOException {
-    long look = nextLook();
+  /** Lists the storage, and returns all its names. */
+  synchronized List<String> list() throws IOException {
     List<String> names = threads.call("", LISTING_WAIT_MS, () -> storage.names(""));
-    List<String> folders = StoredCopy.among(names);
-    keepListing(folders, look);
-    Map<Boolean, List<String>> onSale =
-        folders.stream()
-            .filter(this::mayBeNews)
-            .collect(
-                Collectors.partitioningBy(
-                    folder -> catalogue().listing(StoredCopy.idOf(folder)).sellable()));
-    read(onSale.getOrDefault(false, List.of()));
-    titlesKnown.run();
-    read(onSale.getOrDefault(true, List.of()));
+    Set<String> folders = Set.copyOf(StoredCopy.among(names));
+    if (listed == null) {
+      fromTheStart.addAll(folders);
+    }
+    fromTheStart.retainAll(folders);
+    listed = StoredCopy.among(names).stream().collect(Collectors.groupingBy(StoredCopy::idOf));
+    readings.keySet().stream().filter(folder -> !folders.contains(folder)).forEach(this::forget);
     return names;
   }
 
-  private synchronized long nextLook() {
-    return ++looks;
+  /**
+   * Lists the storage, and reads each copy that is not known to be whole and on sale, and those of
+   * the shows that {@code again} accepts.
+   */
+  synchronized List<String> look(Predicate<ShowEntry> again) throws IOException {
+    List<String> names = list();
+    StoredCopy.among(names).stream()
+        .filter(folder -> !underWay.containsKey(folder))
+        .filter(folder -> !isSettled(folder) || again.test(entryOf(folder)))
+        .gather(Gatherers.mapConcurrent(AT_ONCE, this::read))
+        .forEach(_ -> {});
+    return names;
   }
 
-  private synchronized void keepListing(List<String> folders, long look) {
-    if (look > listedByLook) {
-      listedByLook = look;
-      listed = folders.stream().collect(Collectors.groupingBy(StoredCopy::idOf));
-      List.copyOf(readByLook.keySet()).stream()
-          .filter(folder -> isGoneSince(folder, readByLook.getOrDefault(folder, 0L)))
-          .forEach(this::forget);
-    }
-  }
-
-  private synchronized Reading keepReading(String folder, Reading reading, long look) {
-    if (look >= readByLook.getOrDefault(folder, 0L) && !isGoneSince(folder, look)) {
-      readByLook.put(folder, look);
-      readings.put(folder, reading);
-      if (reading.damage == null) {
-        parts.works(part(folder));
-      } else {
-        parts.fails(
-            part(folder),
-            (reading.failed ? "" : "it is damaged, and is not listed: ") + reading.damage);
-      }
-    }
-    return reading;
-  }
-
-  private boolean isGoneSince(String folder, long look) {
-    return listedByLook > look
-        && !listed.getOrDefault(StoredCopy.idOf(folder), List.of()).contains(folder);
-  }
-
-  synchronized void forget(String folder) {
-    readByLook.remove(folder);
+  void forget(String folder) {
     readings.remove(folder);
-    titles.remove(folder);
+    requests.remove(folder);
+    checked.remove(folder);
+    shortAt.remove(folder);
     parts.works(part(folder));
   }
 
-  Map<String, Reading> read(Collection<String> folders) {
-    return folders.stream()
-        .distinct()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, (String at) -> Map.entry(at, read(at))))
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  /** Whether a request for this folder would lock devices out. */
+  boolean waitsForH264(String folder) {
+    return Optional.ofNullable(requests.get(folder)).filter(catalogue()::waitsForH264).isPresent();
   }
 
-  Reading read(String folder) {
-    long look = nextLook();
-    return keepReading(folder, look(folder, look), look);
-  }
-
-  /** Whether a whole copy is kept from the catalogue, since it would lock devices out. */
-  boolean waitsForH264(Reading reading) {
-    return reading.whole != null && reading.whole.waitsForH264(catalogue());
+  boolean isRequested(String folder) {
+    return requests.containsKey(folder);
   }
 
   /**
-   * Returns once the catalogue knows every whole copy that was read, but for those that {@link
-   * #waitsForH264 wait}. Throws status 503 if not.
+   * Returns once the catalogue has every request that was read, but for those that {@link
+   * #waitsForH264 wait}, as all do during an upgrade. Throws status 503 if not.
    */
-  void offer() {
-    FoundCopy.offerNews(
-        () -> readings.values().stream().flatMap(reading -> Stream.ofNullable(reading.whole)),
-        this::catalogue,
-        this::propose);
+  void commitRequests() {
+    // The second round is for twins that have waited for the first.
+    for (int round = 0; round < 2 && !requests.isEmpty() && log.isPastGate(); round++) {
+      requests.values().removeIf(it -> catalogue().listing(it.copy().id()).knows(it.copy().date()));
+      List<Offer> due =
+          requests.values().stream()
+              .filter(it -> !catalogue().waitsForH264(it))
+              .sorted(Comparator.comparing(it -> it.copy().date()))
+              .toList();
+      if (!due.isEmpty()) {
+        propose(due);
+      }
+    }
   }
 
   private void propose(List<Offer> offers) {
@@ -262,7 +229,8 @@ final class StoredShows {
     try {
       offers.stream()
           .gather(Gatherers.windowFixed(CatalogueChange.BATCH))
-          .map(batch -> new CatalogueChange.Found(batch).proposeTo(log).join().orThrow().index())
+          .map(
+              batch -> new CatalogueChange.Requested(batch).proposeTo(log).join().orThrow().index())
           .max(Long::compare)
           .ifPresent(index -> log.await(index).join());
     } catch (LogUnavailableException | CompletionException e) {
@@ -270,75 +238,112 @@ final class StoredShows {
     }
   }
 
-  private boolean mayBeNews(String folder) {
-    ShowEntry show = catalogue().listing(StoredCopy.idOf(folder));
-    if (show.unpublished()) {
-      return true;
-    }
-    return reading(folder)
-        .map(last -> last.whole == null || last.failed || waitsForH264(last))
-        .orElse(!storage.isBucket() || show.copies().isEmpty() || !folder.equals(show.folder()));
+  private ShowEntry entryOf(String folder) {
+    return catalogue().listing(StoredCopy.idOf(folder));
   }
 
-  private Reading look(String folder, long look) {
-    Long sinceUs = readingSinceUs.get(folder);
-    if (sinceUs != null && MachineLoop.nowUs() - sinceUs >= OVERDUE_US) {
-      return failed(folder, "an earlier read of it has not ended");
-    }
+  /** A bucket has one copy of a show, which the catalogue describes, so that is not even read. */
+  private boolean isSettled(String folder) {
+    ShowEntry show = entryOf(folder);
+    return show.sellable()
+        && reading(folder)
+            .map(last -> last.whole != null && !last.failed)
+            .orElse(storage.isBucket() && !show.copies().isEmpty() && folder.equals(show.folder()));
+  }
+
+  /** A read that outlasts the wait still counts when it ends. */
+  private String read(String folder) {
+    Reading last = readings.getOrDefault(folder, Reading.notWhole("", null, null));
     try {
-      return threads.call(
+      threads.call(
           StoredCopy.idOf(folder),
-          // Kept here too, so that a read which outlasts the wait still counts.
-          () -> keepReading(folder, readNow(folder), look));
+          () -> {
+            underWay.put(folder, Reading.notWhole(last.title, last.date, null));
+            try {
+              return keep(folder, readNow(folder));
+            } finally {
+              underWay.remove(folder);
+            }
+          });
     } catch (IOException | HttpError e) {
-      return failed(folder, Causes.describe(e));
+      Reading soFar = underWay.getOrDefault(folder, Reading.notWhole(last.title, last.date, null));
+      String why = Objects.requireNonNullElse(soFar.damage, Causes.describe(e));
+      readings.compute(
+          folder,
+          (_, now) ->
+              now != null && !now.equals(last)
+                  ? now
+                  : warned(folder, new Reading(soFar.title, soFar.date, last.whole, why, true)));
     }
+    return folder;
   }
 
-  private Reading failed(String folder, String why) {
-    Optional<Reading> last = reading(folder);
-    String title = titles.getOrDefault(folder, last.map(Reading::title).orElse(""));
-    String damage = wholeCopies.isBeingChecked(folder) ? UnfinishedShow.BEING_CHECKED : why;
-    return new Reading(last.map(Reading::whole).orElse(null), title, damage, true);
+  private Reading keep(String folder, Reading reading) {
+    if (reading.whole == null) {
+      checked.remove(folder);
+      requests.remove(folder);
+    }
+    readings.compute(folder, (_, _) -> warned(folder, reading));
+    if (isInformed()) {
+      fromTheStart.remove(folder);
+    }
+    return reading;
+  }
+
+  private Reading warned(String folder, Reading reading) {
+    if (reading.damage == null) {
+      parts.works(part(folder));
+    } else {
+      parts.fails(
+          part(folder),
+          (reading.failed ? "" : "it is damaged, and is not listed: ") + reading.damage);
+    }
+    return reading;
   }
 
   private Reading readNow(String folder) throws IOException {
     StoredCopy copy = new StoredCopy(storage, folder);
-    readingSinceUs.putIfAbsent(folder, MachineLoop.nowUs());
+    ShowEntry show = entryOf(folder);
+    Optional<CopyLabel> label = copy.label();
+    Instant date = label.map(CopyLabel::date).orElse(null);
+    if (show.unpublished() && copy.isWithdrawn(show)) {
+      return Reading.WITHDRAWN;
+    }
     try {
       Manifest manifest = copy.manifest();
-      titles.put(folder, manifest.title());
-      Optional<Instant> date = copy.date();
-      if (date.isEmpty()) {
-        return Reading.notWhole(manifest.title(), "its time of publishing cannot be read");
+      if (date == null) {
+        return Reading.notWhole(manifest.title(), null, "its time of publishing cannot be read");
       }
-      Copy found = copy.describe(manifest, date.get());
-      ShowEntry show = catalogue().listing(found.id());
-      boolean isNew = !show.sellable() && !show.knows(found.date());
-      boolean isWithdrawn = show.unpublished() && show.withdrawn().contains(found.date());
-      boolean onSale = show.sellable() && show.knows(found.date());
-      if (!isWithdrawn && !wholeCopies.check(folder, manifest.segments(), onSale)) {
-        return Reading.notWhole(manifest.title(), null);
+      underWay.put(folder, Reading.notWhole(manifest.title(), date, UnfinishedShow.BEING_CHECKED));
+      if (!isWhole(folder, show)) {
+        return Reading.notWhole(manifest.title(), date, null);
       }
-      long follows = isNew && show.unpublished() ? follows(copy, show) : 0;
-      return new Reading(
-          FoundCopy.of(copy, new Offer(found, follows), show), manifest.title(), null, false);
+      Copy whole = copy.describe(manifest, date);
+      if (label.orElseThrow().requested() && !show.knows(date)) {
+        requests.put(
+            folder,
+            new Offer(whole, Math.max(label.orElseThrow().follows(), ShowEntry.serialIn(folder))));
+      } else {
+        requests.remove(folder);
+      }
+      return new Reading(manifest.title(), date, whole, null, false);
     } catch (NoSuchFileException unfinished) {
-      return Reading.notWhole(copy.workingTitle(), null);
+      return Reading.notWhole(copy.title(), date, null);
     } catch (BadInputException e) {
-      return Reading.notWhole("", Causes.describe(e));
-    } finally {
-      readingSinceUs.remove(folder);
+      return Reading.notWhole(copy.title(), date, Causes.describe(e));
     }
   }
 
-  /** Version 0.5.0 also left its mark beside a copy whose stamp it could not place after it. */
-  private long follows(StoredCopy copy, ShowEntry show) throws IOException {
-    if (storage.isBucket()) {
-      return ShowEntry.serialIn(copy.folder());
+  private boolean isWhole(String folder, ShowEntry show) throws IOException {
+    if (show.sellable() && fromTheStart.contains(folder)) {
+      checked.add(folder);
     }
-    long mark = new UnpublishMarks(storage).latest(show.id());
-    return copy.stamp().orElse(mark) >= mark ? mark : 0;
+    if (!checked.contains(folder)) {
+      storage
+          .shortSegment(folder, shortAt.getOrDefault(folder, 0))
+          .ifPresentOrElse(segment -> shortAt.put(folder, segment), () -> checked.add(folder));
+    }
+    return checked.contains(folder);
   }
 
   private static String part(String folder) {

@@ -38,10 +38,6 @@ final class Unpublisher implements AutoCloseable {
   /** The latest for each show. */
   private final Map<String, Removal> removals = new ConcurrentHashMap<>();
 
-  /** The serial of each show's mark. */
-  private final Map<String, Long> marked = new ConcurrentHashMap<>();
-
-  private volatile boolean marksRead;
   private volatile boolean closed;
 
   Unpublisher(ShowStorage storage, StorageThreads threads, StoredShows stored, FailingParts parts) {
@@ -51,26 +47,7 @@ final class Unpublisher implements AutoCloseable {
     this.parts = parts;
   }
 
-  /** Carries out each unpublishing that has left no mark, and so costs the others nothing. */
-  void followCatalogue() throws IOException {
-    if (!marksRead) {
-      marked.putAll(
-          threads.call(
-              UnpublishMarks.FOLDER,
-              StoredShows.LISTING_WAIT_MS,
-              new UnpublishMarks(storage)::all));
-      marksRead = true;
-    }
-    for (ShowEntry show : stored.catalogue().unpublished()) {
-      Removal last = removals.get(show.id());
-      long done = last == null ? marked.getOrDefault(show.id(), 0L) : last.serial;
-      if (done != show.serial()) {
-        begin(show, false);
-      }
-    }
-  }
-
-  /** Looks again at each of these that may be a restored copy, or what a removal has left. */
+  /** Looks at each of these names that may be a withdrawn copy, or what a removal has left. */
   void review(List<String> names) {
     for (String name : names) {
       Matcher id = ID.matcher(name);
@@ -209,35 +186,17 @@ final class Unpublisher implements AutoCloseable {
     }
 
     private void removeCopies() throws IOException {
-      ShowEntry before = stored.catalogue().listing(id);
       List<String> folders = storage.foldersOf(id);
-      try {
-        // First, so that no publisher writes where this deletes.
-        offerAndMark(before, folders);
-      } catch (IOException fullOrUnreadable) {
-        // What is withdrawn goes all the same, and makes room.
-      }
+      boolean kept = false;
       for (String folder : folders) {
         storage.remove(folder, copy -> isWithdrawn(copy, folders)).ifPresent(to -> linked = to);
-        stored.forget(folder);
+        if (new StoredCopy(storage, folder).date().isPresent()) {
+          kept = true;
+        } else {
+          stored.forget(folder);
+        }
       }
-      List<String> left = storage.foldersOf(id);
-      offerAndMark(before, left);
-      ShowEntry show = stored.catalogue().listing(id);
-      heldBack =
-          show.unpublished() && left.stream().anyMatch(at -> stored.holdsOneOf(at, show.copies()));
-    }
-
-    private void offerAndMark(ShowEntry show, List<String> folders) throws IOException {
-      stored.read(folders);
-      stored.offer();
-      if (folders.stream().anyMatch(stored.unread()::contains)) {
-        throw new IOException("a copy of it cannot be read");
-      }
-      if (show.unpublished() && marked.getOrDefault(id, 0L) != show.serial()) {
-        new UnpublishMarks(storage).leave(id, show.serial());
-        marked.put(id, show.serial());
-      }
+      heldBack = kept && stored.catalogue().listing(id).unpublished();
     }
 
     private boolean isWithdrawn(String folder, List<String> all) throws IOException {

@@ -61,7 +61,7 @@ class DraftsTest {
   }
 
   private Publisher publisher() {
-    return new Publisher(shows, VersionOrder.BY_STORAGE, notes::add);
+    return new Publisher(shows, notes::add);
   }
 
   /** Is worth resuming, as a film is, and may fail once its segments are written. */

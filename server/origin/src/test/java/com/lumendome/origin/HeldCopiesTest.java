@@ -2,25 +2,26 @@ package com.lumendome.origin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.files.Folders;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An origin lists and sells only what it holds whole. */
+/** Only a commit puts a show on sale, and no documented way of copying exposes a part of one. */
 class HeldCopiesTest {
   @TempDir Path folder;
 
@@ -40,105 +41,147 @@ class HeldCopiesTest {
   void aCopyThatBrokeOffIsNotHeldThoughTheShowIsOnSale(String file, int bytes) throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       String id = OriginRig.publish(rig.shows, "encore", 1);
+      FolderStorage second = new FolderStorage(folder.resolve("second"));
       rig.start("origin1");
-      rig.sell("origin1", "encore");
-      Path copy = Files.createDirectories(folder.resolve("second/" + id));
+      rig.start("origin2", second);
+      assertThat(rig.origins.shows()).hasSize(1);
+      FolderStorage incoming = new FolderStorage(second.path().resolve(Publisher.INCOMING));
+      Path copy = Files.createDirectories(incoming.path().resolve(id));
       PathUtils.copyDirectory(rig.shows.resolve(id), copy);
       byte[] whole = Files.readAllBytes(copy.resolve(file));
       Files.delete(copy.resolve(file));
       if (bytes >= 0) {
         Files.write(copy.resolve(file), Arrays.copyOf(whole, bytes));
       }
-      rig.start("origin2", new FolderStorage(folder.resolve("second")));
 
+      assertThatThrownBy(
+              () -> new Publisher(second.path()).bringIn(new StoredCopy(incoming, id), _ -> {}))
+          .isInstanceOf(BadInputException.class);
+      assertThat(second.path().resolve(id)).doesNotExist();
+
+      // A script for the last release copies it straight to its place.
+      Path served = Files.move(copy, second.path().resolve(id));
       assertThat(rig.origins.shows().getFirst().origins()).containsExactly("origin1");
       assertThat(rig.refusal("origin2", "encore").status()).isEqualTo(503);
 
-      Files.write(copy.resolve(file), whole);
-      assertThat(rig.sell("origin2", "encore").show()).isEqualTo(id);
+      Files.write(served.resolve(file), whole);
+      await()
+          .atMost(OriginRig.WAIT)
+          .ignoreExceptions()
+          .until(() -> rig.sell("origin2", "encore").show().equals(id));
     }
   }
 
+  /** Each file of the copy has its length from the start, as with a tool that reserves the room. */
   @Test
-  void aCopyIsCheckedOnceUnlessItIsCopiedInAgain() throws IOException {
-    try (OriginRig rig = new OriginRig(folder)) {
-      Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
-      rig.start("origin1", watched(rig.shows));
-      rig.sell("origin1", "encore");
-      rig.stop("origin1");
-      checks.set(0);
-      rig.start("origin1", watched(rig.shows));
-      rig.sell("origin1", "encore");
-      assertThat(checks).hasValue(0);
-      rig.stop("origin1");
-
-      Path backup = Files.move(show, folder.resolve("backup"));
-      PathUtils.copyDirectory(
-          backup, Files.createDirectory(show), StandardCopyOption.COPY_ATTRIBUTES);
-      Folders.delete(show.resolve("1"));
-      rig.start("origin1");
-
-      assertThat(rig.refusal("origin1", "encore").status()).isEqualTo(503);
-    }
-  }
-
-  @Test
-  void aSecondCopyIsSoldOnlyWithItsLastSharpTiles() throws IOException {
+  void aSecondCopyReplacesADamagedOneOnlyOnceEveryByteHasArrived() throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       String id = OriginRig.publish(rig.shows, "encore", 1);
       Path show = rig.shows.resolve(id);
       rig.start("origin1");
       rig.sell("origin1", "encore");
-      Path backup = Files.createDirectory(folder.resolve("backup"));
-      PathUtils.copyDirectory(show, backup, StandardCopyOption.COPY_ATTRIBUTES);
-      Path lastPack = Files.move(backup.resolve("1/5.pack"), folder.resolve("last"));
+      StoredCopy arriving =
+          new StoredCopy(new FolderStorage(rig.shows.resolve(Publisher.INCOMING)), id);
+      Path copy = Files.createDirectories(rig.shows.resolve(Publisher.INCOMING + "/" + id));
+      PathUtils.copyDirectory(show, copy, StandardCopyOption.COPY_ATTRIBUTES);
+      byte[] lost = Files.readAllBytes(show.resolve("1/5.pack"));
+      Files.delete(show.resolve("1/5.pack"));
+      Files.write(copy.resolve("1/5.pack"), new byte[lost.length]);
 
-      Folders.delete(show);
-      PathUtils.copyDirectory(
-          backup, Files.createDirectory(show), StandardCopyOption.COPY_ATTRIBUTES);
+      assertThatThrownBy(() -> new Publisher(rig.shows).bringIn(arriving, _ -> {}))
+          .hasMessageContaining("1 of the copy's 2 segments");
+      assertThat(show.resolve("1/5.pack")).doesNotExist();
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
 
-      assertThat(rig.refusal("origin1", "encore")).hasMessageContaining("lacks");
-      Files.move(lastPack, show.resolve("1/5.pack"));
+      Files.write(copy.resolve("1/5.pack"), lost);
+      rig.commit(new Publisher(rig.shows).bringIn(arriving, _ -> {}), false);
+      assertThat(show.resolve("1/5.pack")).hasBinaryContent(lost);
+      assertThat(copy).doesNotExist();
       assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
     }
   }
 
   @Test
-  @KnownBug(journal = "copy-in-place-sold-too-early", failsWith = "the unfinished copy")
-  void soIsOneThatOverwritesTheManifestAndKeepsItsDate() throws IOException {
+  void aWholeCopyWithNoRequestIsNamedAndNotSoldUntilItIsCommitted() throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
-      Path manifest = sellAndLoseSharpTiles(rig);
+      String first = OriginRig.publish(rig.shows, "encore", 1);
+      CatalogueChange.Copy second = OriginRig.store(rig.shows, "encore", 2);
+      rig.start("origin1");
 
-      FileTime date = Files.getLastModifiedTime(manifest);
-      Files.write(manifest, Files.readAllBytes(manifest));
-      Files.setLastModifiedTime(manifest, date);
+      assertThat(rig.origins.unfinished().unfinished())
+          .singleElement()
+          .extracting(it -> it.notice("here"))
+          .asString()
+          .contains(second.id() + " --keep");
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(first);
+      assertThat(rig.refusal("origin1", second.id()).status()).isEqualTo(404);
 
-      assertThat(catchThrowable(() -> rig.sell("origin1", "encore")))
-          .as("the refusal of the unfinished copy")
-          .isNotNull()
-          .hasMessageContaining("lacks");
+      rig.commit(second, false);
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(second.id());
     }
   }
 
-  /** It leaves the same files and attributes as the copy above. */
   @Test
-  void aChmodThatChangesNoModeStopsNoSale() throws IOException {
+  void aSaleNeedsNoStorage() throws IOException {
+    CompletableFuture<Boolean> storageAnswers = new CompletableFuture<>();
+    AtomicBoolean hangs = new AtomicBoolean();
     try (OriginRig rig = new OriginRig(folder)) {
-      Path manifest = sellAndLoseSharpTiles(rig);
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start(
+          "origin1",
+          OriginRig.watched(
+              rig.shows,
+              (call, _) -> {
+                if (hangs.get() && !call.equals("isBucket")) {
+                  storageAnswers.join();
+                }
+              }));
+      rig.sell("origin1", "encore");
+      hangs.set(true);
 
-      Files.setPosixFilePermissions(manifest, Files.getPosixFilePermissions(manifest));
-
-      assertThat(rig.sell("origin1", "encore").tickets()).isNotEmpty();
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
+      assertThat(rig.sell("origin1", id).show()).isEqualTo(id);
+      assertThat(rig.refusal("origin1", "other").status()).isEqualTo(404);
+    } finally {
+      storageAnswers.complete(true);
     }
   }
 
-  /** Returns the show's manifest. */
-  private static Path sellAndLoseSharpTiles(OriginRig rig) throws IOException {
-    Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
-    rig.start("origin1");
-    rig.sell("origin1", "encore");
-    Files.delete(show.resolve("1/5.pack"));
-    return show.resolve("manifest");
+  @Test
+  void aRequestWaitsForTheEndOfAnUpgradeAndStopsNoSaleMeanwhile() throws IOException {
+    try (OriginRig rig = new OriginRig(folder, new MemoryLog().beforeGate())) {
+      CatalogueChange.Copy first = OriginRig.store(rig.shows, "encore", 1);
+      rig.catalogue.commit(new CatalogueChange.Publish(first, false));
+      String second = OriginRig.publish(rig.shows, "encore", 2);
+      rig.start("origin1");
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(first.id());
+
+      FormatGate.pass(rig.log).join().orThrow();
+
+      assertThat(rig.sell("origin1", "encore").show()).isEqualTo(second);
+      assertThat(rig.sell("origin1", first.id()).show()).isEqualTo(first.id());
+    }
+  }
+
+  @Test
+  void aShowOnSaleIsNotCheckedAtAStartAndAChmodOrALostFileStopsNoSale() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
+      rig.start("origin1", watched(rig.shows));
+      rig.sell("origin1", "encore");
+      Files.delete(show.resolve("1/5.pack"));
+      Files.setPosixFilePermissions(
+          show.resolve("manifest"), Files.getPosixFilePermissions(show.resolve("manifest")));
+      assertThat(rig.origins.shows()).hasSize(1);
+      rig.sell("origin1", "encore");
+
+      rig.stop("origin1");
+      rig.start("origin1", watched(rig.shows));
+
+      assertThat(rig.origins.shows()).hasSize(1);
+      rig.sell("origin1", "encore");
+      assertThat(checks).hasValue(1);
+    }
   }
 
   @Test
@@ -171,6 +214,7 @@ class HeldCopiesTest {
       assertThat(claims(rig.sell("origin1", twin))).contains(plain, twin);
 
       Folders.delete(rig.shows.resolve(twin));
+      rig.origins.shows();
 
       assertThat(claims(rig.sell("origin1", plain))).contains(plain).doesNotContain(twin);
     }
@@ -194,7 +238,7 @@ class HeldCopiesTest {
     Instant date = new StoredCopy(new FolderStorage(rig.shows), id).date().orElseThrow();
     FilmCoding film = new FilmCoding(Digest.ZERO.toString(), codec);
     rig.catalogue.commit(
-        new CatalogueChange.Publish(
+        new CatalogueChange.Sell(
             new CatalogueChange.Copy(id, "encore", 2, 0.01, date, id, film), false));
     return id;
   }
@@ -205,16 +249,13 @@ class HeldCopiesTest {
   }
 
   private ShowStorage watched(Path shows) {
-    return (ShowStorage)
-        Proxy.newProxyInstance(
-            getClass().getClassLoader(),
-            new Class<?>[] {ShowStorage.class},
-            (_, method, arguments) -> {
-              if (method.getName().equals("hasEveryFile")) {
-                checks.incrementAndGet();
-                checkEnds.join();
-              }
-              return method.invoke(new FolderStorage(shows), arguments);
-            });
+    return OriginRig.watched(
+        shows,
+        (call, _) -> {
+          if (call.equals("shortSegment")) {
+            checks.incrementAndGet();
+            checkEnds.join();
+          }
+        });
   }
 }

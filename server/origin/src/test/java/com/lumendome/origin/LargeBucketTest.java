@@ -1,10 +1,7 @@
 package com.lumendome.origin;
 
-import static com.lumendome.origin.OriginRig.WAIT;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.http.HttpError;
@@ -15,13 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,10 +21,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** What an origin asks of a bucket does not grow with the catalogue. */
 class LargeBucketTest {
   private final Queue<String> calls = new ConcurrentLinkedQueue<>();
-  private final Map<String, Runnable> onceAt = new ConcurrentHashMap<>();
 
   @Test
-  void aStartReadsNoKnownShowAndASaleReadsOnlyItsOwn(@TempDir Path folder) throws IOException {
+  void neitherAStartNorASaleReadsAKnownShow(@TempDir Path folder) throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       List<String> ids = new ArrayList<>();
       for (int night = 0; night < 4; night++) {
@@ -46,22 +37,19 @@ class LargeBucketTest {
 
       rig.start("origin1", asBucket(rig.shows));
       assertThat(rig.origins.shows()).hasSize(3);
-      await().atMost(WAIT).until(() -> calls.contains("names .unpublished"));
+
       assertThat(calls).noneMatch(call -> ids.stream().anyMatch(call::contains));
       calls.clear();
 
       assertThat(rig.sell("origin1", "night 2").show()).isEqualTo(ids.get(2));
       assertThat(rig.refusal("origin1", "night 0").status()).isEqualTo(404);
       assertThat(rig.refusal("origin1", "night 9").status()).isEqualTo(404);
-      assertThat(calls)
-          .filteredOn(call -> !call.contains("news"))
-          .containsOnly("read " + ids.get(2) + "/manifest", "read " + ids.get(2) + "/published");
+      assertThat(calls).allMatch(call -> call.contains(LatestPublish.PATH));
     }
   }
 
-  /** The listing pauses at a show that the bucket lacks, and the sale begins just then. */
   @Test
-  void aShowIsListedWhileItsFirstSaleIsReadingIt(@TempDir Path folder) throws IOException {
+  void aShowThatTheBucketLacksIsNeitherListedNorSold(@TempDir Path folder) throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       String sold = OriginRig.publish(rig.shows, "encore", 1);
       String lacking = OriginRig.publish(rig.shows, "matinee", 1);
@@ -69,34 +57,18 @@ class LargeBucketTest {
       assertThat(rig.origins.shows()).hasSize(2);
       rig.stop("origin1");
       Files.move(rig.shows.resolve(lacking), folder.resolve("elsewhere"));
+
       rig.start("origin1", asBucket(rig.shows));
-      CompletableFuture<Boolean> halfRead = new CompletableFuture<>();
-      CompletableFuture<Boolean> listed = new CompletableFuture<>();
-      FutureTask<?> sale = new FutureTask<>(() -> rig.sell("origin1", sold));
-      onceAt.put(
-          "read " + lacking + "/manifest",
-          () -> {
-            Thread.startVirtualThread(sale);
-            halfRead.join();
-          });
-      onceAt.put(
-          "read " + sold + "/published",
-          () -> {
-            halfRead.complete(true);
-            listed.join();
-          });
 
-      byte[] listing = rig.operator.call("origin1", "GET", "/v1/shows", new byte[0]);
-      listed.complete(true);
-
-      assertThat(halfRead).isDone();
-      assertThat(new String(listing, UTF_8)).contains(sold).doesNotContain(lacking);
-      assertThat(sale).succeedsWithin(WAIT);
+      assertThat(rig.sell("origin1", sold).show()).isEqualTo(sold);
+      assertThat(rig.refusal("origin1", lacking).status()).isEqualTo(503);
+      assertThat(rig.origins.shows()).singleElement().matches(it -> it.show().id().equals(sold));
     }
   }
 
   @Test
-  void aPublishedShowIsListedThoughItsFirstReadFails(@TempDir Path folder) throws IOException {
+  void aPublishedShowIsListedAndSoldThoughItsFirstReadFails(@TempDir Path folder)
+      throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       String id = OriginRig.publish(rig.shows, "encore", 1);
       rig.start("origin1", asBucket(rig.shows));
@@ -106,7 +78,8 @@ class LargeBucketTest {
       Files.delete(rig.shows.resolve(id + "/manifest"));
       Files.createDirectory(rig.shows.resolve(id + "/manifest"));
       rig.start("origin1", asBucket(rig.shows));
-      assertThat(rig.refusal("origin1", id).status()).isEqualTo(503);
+      rig.origins.look(id);
+      assertThat(rig.sell("origin1", id).show()).isEqualTo(id);
 
       assertThat(rig.origins.shows()).hasSize(1);
     }
@@ -175,7 +148,6 @@ class LargeBucketTest {
               if (arguments != null) {
                 String call = method.getName() + " " + arguments[0];
                 calls.add(call);
-                Optional.ofNullable(onceAt.remove(call)).ifPresent(Runnable::run);
               }
               try {
                 return method.invoke(new FolderStorage(shows), arguments);

@@ -116,7 +116,7 @@ class OddStorageTest {
     assertThat(origins.shows()).isEmpty();
     await().atMost(WAIT).until(() -> !Files.exists(shows.resolve(show.toString())));
     rig.unpublish(show.toString());
-    publish(shows, "encore");
+    rig.commit(OriginRig.store(shows, "encore", 1), false);
     assertThat(origins.shows().getFirst().origins()).hasSize(2);
     rig.unpublish(show.toString());
     assertThat(origins.shows()).isEmpty();
@@ -138,9 +138,9 @@ class OddStorageTest {
           return goes;
         });
 
-    assertThat(storage.hasEveryFile(show.toString(), 2)).isTrue();
+    assertThat(storage.shortSegment(show.toString(), 0)).isEmpty();
     storage.remove(show.toString(), _ -> true);
-    assertThat(storage.names("")).containsExactly(".lock");
+    assertThat(storage.names("")).containsOnly(".lock", ".unpublished");
   }
 
   private int status(Digest show) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
@@ -16,18 +17,21 @@ import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.NodeAccess;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** Origins that share a control log in memory. */
 final class OriginRig implements AutoCloseable {
   static final Duration WAIT = Duration.ofSeconds(30);
 
-  final MemoryLog log = new MemoryLog();
-  final CatalogueClient catalogue = new CatalogueClient(log);
+  final MemoryLog log;
+  final CatalogueClient catalogue;
   final Path file;
   final ClusterFile cluster;
   final Path shows;
@@ -36,6 +40,12 @@ final class OriginRig implements AutoCloseable {
   private final Map<String, Node> nodes = new HashMap<>();
 
   OriginRig(Path folder) throws IOException {
+    this(folder, new MemoryLog());
+  }
+
+  OriginRig(Path folder, MemoryLog log) throws IOException {
+    this.log = log;
+    catalogue = new CatalogueClient(log);
     file = folder.resolve("cluster.yaml");
     cluster = LocalCluster.create(file, 1);
     shows = cluster.settings().shows();
@@ -49,6 +59,34 @@ final class OriginRig implements AutoCloseable {
 
   static String publish(Path to, String title, int seed) throws IOException {
     return new Publisher(to).publish(title, seed, 2, 0.01, _ -> {}).id().toString();
+  }
+
+  /** As a publish does that is about to commit the show by itself. */
+  static CatalogueChange.Copy store(Path to, String title, int seed) throws IOException {
+    return new Publisher(to)
+        .store(new SyntheticShow(title, seed, 2, 0.01), Av1Rule.ALWAYS, _ -> {});
+  }
+
+  /** As {@code lumen publish} does. */
+  void commit(CatalogueChange.Copy copy, boolean inBucket) {
+    origins.look(copy.id());
+    catalogue.commit(new CatalogueChange.Sell(copy, inBucket));
+  }
+
+  /** A storage that tells of each call before it answers. */
+  static ShowStorage watched(Path shows, BiConsumer<String, List<Object>> onCall) {
+    return (ShowStorage)
+        Proxy.newProxyInstance(
+            OriginRig.class.getClassLoader(),
+            new Class<?>[] {ShowStorage.class},
+            (_, method, arguments) -> {
+              onCall.accept(method.getName(), arguments == null ? List.of() : List.of(arguments));
+              try {
+                return method.invoke(new FolderStorage(shows), arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
   }
 
   Node start(String id) throws IOException {

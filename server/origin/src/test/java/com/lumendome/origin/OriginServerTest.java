@@ -42,6 +42,7 @@ class OriginServerTest {
     operator = rig.operator;
     storefront = rig.origins;
     show = new Publisher(rig.shows).publish("encore", 1, 2, 0.01, _ -> {});
+    storefront.look("encore");
   }
 
   @AfterAll

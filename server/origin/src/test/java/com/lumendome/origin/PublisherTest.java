@@ -103,7 +103,8 @@ class PublisherTest {
   void whatAKilledPublishLeftIsCleared() throws IOException {
     Files.write(Files.createDirectories(shows.resolve(".draft/99")).resolve("5.pack"), new byte[9]);
     Manifest manifest = publish("encore", 1);
-    assertThat(shows.toFile().list()).containsExactlyInAnyOrder(".lock", manifest.id().toString());
+    assertThat(shows.toFile().list())
+        .containsExactlyInAnyOrder(".lock", ".unpublished", manifest.id().toString());
     assertThat(folder(manifest).segment(99)).doesNotExist();
   }
 

@@ -64,6 +64,8 @@ class RepairTest {
   void aNewVersionIsDatedAfterOneFromAClockThatWasAhead() throws IOException {
     Instant ahead = Instant.now().plus(Duration.ofMinutes(10));
     Files.writeString(publish(1).published(), ahead + "\n");
+    // As an earlier release left the folder.
+    Files.delete(shows.resolve(LatestPublish.PATH));
 
     assertThat(Instant.parse(Files.readString(publish(2).published()).strip())).isAfter(ahead);
   }

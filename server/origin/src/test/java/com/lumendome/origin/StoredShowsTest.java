@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.MemoryLog;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,9 +29,9 @@ class StoredShowsTest {
 
   private final StorageThreads threads = new StorageThreads(4, new SimpleMeterRegistry());
 
-  /** Each runs once a listing has been made, and before its caller learns of it. */
-  private final Queue<Callable<?>> overtakers = new ConcurrentLinkedQueue<>();
-
+  private final Queue<String> calls = new ConcurrentLinkedQueue<>();
+  private volatile CompletableFuture<Boolean> listingMayEnd =
+      CompletableFuture.completedFuture(true);
   private volatile CompletableFuture<Boolean> checkMayEnd = CompletableFuture.completedFuture(true);
   private Node node;
   private StoredShows stored;
@@ -40,24 +40,20 @@ class StoredShowsTest {
   void open(@TempDir Path cluster) throws IOException {
     LocalCluster.create(cluster.resolve("cluster.yaml"), 1);
     node = new Node(cluster.resolve("cluster.yaml"), "origin1", Role.ORIGIN);
-    ShowStorage folder = new FolderStorage(shows);
-    ShowStorage overtaken =
-        (ShowStorage)
-            Proxy.newProxyInstance(
-                ShowStorage.class.getClassLoader(),
-                new Class<?>[] {ShowStorage.class},
-                (_, method, arguments) -> {
-                  Object result = method.invoke(folder, arguments);
-                  if (method.getName().equals("names") && !overtakers.isEmpty()) {
-                    overtakers.remove().call();
-                  }
-                  if (method.getName().equals("hasEveryFile")) {
-                    checkMayEnd.join();
-                  }
-                  return result;
-                });
-    stored =
-        new StoredShows(overtaken, cluster, threads, new MemoryLog(), () -> true, node.parts());
+    ShowStorage slow =
+        OriginRig.watched(
+            shows,
+            (call, _) -> {
+              CompletableFuture<Boolean> mayEnd =
+                  call.equals("names")
+                      ? listingMayEnd
+                      : call.equals("shortSegment")
+                          ? checkMayEnd
+                          : CompletableFuture.completedFuture(true);
+              calls.add(call);
+              mayEnd.join();
+            });
+    stored = new StoredShows(slow, threads, new MemoryLog(), () -> true, node.parts());
   }
 
   @AfterEach
@@ -67,16 +63,21 @@ class StoredShowsTest {
   }
 
   @Test
-  void aListingThatEndsAfterANewerOneDoesNotForgetWhatThatFound() throws IOException {
-    overtakers.add(
-        () -> {
-          OriginRig.publish(shows, "encore", 1);
-          return stored.scan();
-        });
+  void aLookBeginsOnlyOnceAnEarlierOneHasEnded() throws IOException {
+    CompletableFuture<Boolean> firstMayEnd = new CompletableFuture<>();
+    listingMayEnd = firstMayEnd;
+    Thread.ofPlatform().start(new FutureTask<>(() -> stored.look(_ -> true)));
+    await().until(() -> calls.contains("names"));
+    listingMayEnd = CompletableFuture.completedFuture(true);
+    String id = OriginRig.publish(shows, "encore", 1);
+    FutureTask<List<String>> second = new FutureTask<>(() -> stored.look(_ -> true));
+    Thread waiting = Thread.ofPlatform().start(second);
 
-    assertThat(stored.scan()).isEmpty();
+    await().until(() -> waiting.getState() == Thread.State.BLOCKED);
+    firstMayEnd.complete(true);
 
-    assertThat(stored.listed().keySet()).singleElement().matches(stored::isWhole);
+    assertThat(second).succeedsWithin(OriginRig.WAIT);
+    assertThat(stored.holds(ShowEntry.unknown(id))).isTrue();
   }
 
   @Test
@@ -84,46 +85,24 @@ class StoredShowsTest {
     String id = OriginRig.publish(shows, "encore", 1);
     Gauge failing = node.metrics().get("lumen.failing.parts").gauge();
     checkMayEnd = new CompletableFuture<>();
-    stored.scan();
+    stored.look(_ -> false);
     assertThat(failing.value()).isOne();
 
     checkMayEnd.complete(true);
-    await().until(() -> stored.isWhole(id));
-    stored.scan();
 
+    await().until(() -> stored.reading(id).orElseThrow().whole() != null);
     assertThat(failing.value()).isZero();
   }
 
   @Test
-  void newsOfAnUnpublishingDoesNotHideACopyThatWasJustRead() throws IOException {
-    String id = OriginRig.publish(shows, "encore", 1);
-    AtomicBoolean hasNews = new AtomicBoolean(true);
-
-    boolean seen =
-        stored.withoutForgetting(
-            () -> {
-              stored.read(id);
-              if (hasNews.getAndSet(false)) {
-                stored.forgetReadings();
-              }
-              return stored.isWhole(id);
-            });
-
-    assertThat(seen).isTrue();
-  }
-
-  @Test
-  void newsDoesNotHideThatACopyCannotBeRead() throws IOException {
+  void aCopyThatCannotBeReadStaysSoFromLookToLook() throws IOException {
     String id = OriginRig.publish(shows, "encore", 1);
     Files.delete(shows.resolve(id + "/manifest"));
     Files.createDirectory(shows.resolve(id + "/manifest"));
-    StoredShows plain =
-        new StoredShows(
-            new FolderStorage(shows), shows, threads, new MemoryLog(), () -> true, node.parts());
-    plain.scan();
 
-    plain.forgetReadings();
+    stored.look(_ -> false);
+    stored.look(_ -> true);
 
-    assertThat(plain.unread()).containsExactly(id);
+    assertThat(stored.reading(id)).get().matches(it -> it.failed() && it.whole() == null);
   }
 }

@@ -1,7 +1,6 @@
 package com.lumendome.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -37,7 +36,8 @@ class UnreadableShowTest {
   @Test
   void anUnreadableManifestStopsNoPublishAndItsShowIsStillReplaced() throws IOException {
     Instant ahead = Instant.now().plus(Duration.ofMinutes(10));
-    Files.writeString(old.published(), ahead + "\n");
+
+    new LatestPublish(new FolderStorage(rig.shows)).note(ahead);
     spoil(old.manifest());
 
     assertThat(publish("tonight", 1).manifest()).exists();
@@ -56,13 +56,18 @@ class UnreadableShowTest {
   }
 
   @Test
-  void anUnreadableDateStopsOnlyWhatMayBeItsTitle() throws IOException {
+  void aVersionWhoseRequestIsReadLateDoesNotReplaceANewerOne() throws IOException {
+    String label = Files.readString(old.published());
     spoil(old.published());
-    assertThat(publish("tonight", 1).manifest()).exists();
-    assertThatThrownBy(() -> publish("old", 2)).hasMessageContaining(id(old) + " cannot be read");
+    ShowFolder newer = publish("old", 2);
+    rig.start("origin1");
+    assertThat(rig.sell("origin1", "old").show()).isEqualTo(id(newer));
 
-    spoil(old.manifest());
-    assertThatThrownBy(() -> publish("tonight", 2)).hasMessageContaining(id(old));
+    Files.delete(old.published());
+    Files.writeString(old.published(), label);
+
+    assertThat(rig.origins.shows()).hasSize(2);
+    assertThat(rig.sell("origin1", "old").show()).isEqualTo(id(newer));
   }
 
   /** Opening a FIFO blocks, as a read from a stuck disk does. */
@@ -86,17 +91,15 @@ class UnreadableShowTest {
   }
 
   @Test
-  void aShowOfUnknownTitleStopsTheSaleOnlyOfTitlesThatItMayHaveReplaced() throws IOException {
-    ShowFolder unknown = publish("old", 2);
-    ShowFolder undated = publish("undated", 1);
+  void anUnreadableCopyStopsNoSaleAndIsNotCalledUnknown() throws IOException {
+    ShowFolder unknown = publish("matinee", 2);
     ShowFolder tonight = publish("tonight", 1);
     spoil(unknown.manifest());
-    spoil(undated.published());
-
     rig.start("origin1");
 
     assertThat(rig.sell("origin1", "tonight").show()).isEqualTo(id(tonight));
-    assertThat(rig.refusal("origin1", "old")).hasMessageContaining(id(unknown) + " cannot be read");
+    assertThat(rig.refusal("origin1", "matinee"))
+        .hasMessageContaining(id(unknown) + " cannot be read");
   }
 
   /** Makes it a link to a disk that is not mounted. */

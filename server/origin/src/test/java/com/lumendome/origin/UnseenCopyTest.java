@@ -6,11 +6,15 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.OldListing;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.tickets.AccessClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,7 +46,8 @@ class UnseenCopyTest {
   @ParameterizedTest
   @ValueSource(longs = {600, -600})
   void itIsNeitherDeletedNorSoldWhicheverClockIsAhead(long aheadS) throws IOException {
-    new StoredCopy(new FolderStorage(rig.shows), id).date(Instant.now().plusSeconds(aheadS));
+    new StoredCopy(new FolderStorage(rig.shows), id)
+        .label(new CopyLabel(Instant.now().plusSeconds(aheadS), true, 0));
     rig.unpublish(id);
     rig.start("origin1");
     assertItIsHeldBack();
@@ -56,21 +61,27 @@ class UnseenCopyTest {
   }
 
   @Test
-  void publishingItAgainSettlesItWithNoWordFromAnyNode() throws IOException {
+  void aRequestUndoesOnlyTheUnpublishingThatItsPublisherSaw() throws IOException {
     rig.unpublish(id);
+    ShowEntry seen = rig.catalogue.named(id).getFirst();
+    rig.unpublish(id);
+    LatestPublish latest = new LatestPublish(new FolderStorage(rig.shows));
+    latest.request(id, seen);
     rig.start("origin1");
     assertItIsHeldBack();
 
     OriginRig.publish(rig.shows, "encore", 1);
+    assertItIsHeldBack();
 
+    latest.request(id, rig.catalogue.named(id).getFirst());
     assertThat(rig.origins.shows()).hasSize(1);
   }
 
-  /** Version 0.4.0 named no copy, and 0.5.0 left its mark beside one that it kept. */
+  /** Version 0.4.0 named no copy. */
   @Test
   void oneThatAnEarlierVersionUnpublishedUnnamedIsKeptForTheOperator() throws IOException {
     stamp(OLD_SERIAL - 1);
-    new UnpublishMarks(new FolderStorage(rig.shows)).leave(id, OLD_SERIAL);
+
     importUnpublishing(Map.of());
     rig.start("origin1");
 
@@ -106,11 +117,15 @@ class UnseenCopyTest {
   }
 
   @Test
-  void oneThatAnEarlierVersionPublishedAfterItsMarkReturns() throws IOException {
+  void oneThatAnEarlierVersionPublishedAgainUnseenIsKeptForTheOperator() throws IOException {
     stamp(OLD_SERIAL);
-    new UnpublishMarks(new FolderStorage(rig.shows)).leave(id, OLD_SERIAL);
     importUnpublishing(Map.of());
     rig.start("origin1");
+    assertItIsHeldBack();
+
+    rig.commit(
+        new Publisher(rig.shows).bringIn(new StoredCopy(new FolderStorage(rig.shows), id), _ -> {}),
+        false);
 
     assertThat(rig.sell("origin1", "encore").show()).isEqualTo(id);
   }
@@ -144,9 +159,15 @@ class UnseenCopyTest {
     Files.delete(stored().resolve(StoredCopy.DATE_FILE));
     Files.delete(stored().resolve("manifest"));
     rig.unpublish(id);
-    rig.start("origin1");
+    AtomicInteger removals = new AtomicInteger();
+    rig.start(
+        "origin1",
+        OriginRig.watched(
+            rig.shows, (call, _) -> removals.addAndGet(call.equals("remove") ? 1 : 0)));
 
-    awaitMark();
+    // A second begins only once the first has ended.
+    await().atMost(WAIT).until(() -> removals.get() > 1);
+
     assertThat(rig.origins.unfinished().unfinished()).hasSize(1);
     assertThat(stored().resolve("0/5.pack")).exists();
   }
@@ -179,18 +200,18 @@ class UnseenCopyTest {
   }
 
   private void assertItIsHeldBack() throws IOException {
-    awaitMark();
+    assertThat(
+            new AccessClient(rig.cluster, rig.operator)
+                .confirm(rig.log.index(), List.of(id))
+                .left())
+        .singleElement()
+        .asString()
+        .contains("keeps a copy");
     assertThat(rig.origins.shows()).isEmpty();
     assertThat(rig.origins.unfinished().unfinished())
         .singleElement()
         .satisfies(show -> assertThat(show.heldBack()).isTrue());
     assertThat(stored().resolve("0/5.pack")).exists();
-  }
-
-  private void awaitMark() {
-    await()
-        .atMost(WAIT)
-        .until(() -> new UnpublishMarks(new FolderStorage(rig.shows)).latest(id) > 0);
   }
 
   private void stamp(long stamp) throws IOException {

@@ -141,7 +141,8 @@ class VideoShowTest {
     Files.delete(copy.pack(1, 0));
     assertThat(publish(folder, film, OptionalInt.empty(), _ -> {})).isEqualTo(manifest);
     assertThat(copy.pack(1, 0)).hasSameBinaryContentAs(show.pack(1, 0));
-    assertThat(folder.toFile().list()).containsExactlyInAnyOrder(".lock", manifest.id().toString());
+    assertThat(folder.toFile().list())
+        .containsExactlyInAnyOrder(".lock", ".unpublished", manifest.id().toString());
   }
 
   @Test

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -122,8 +123,8 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   /** To list them all is slow, and {@code publish} sends the manifest last. */
   @Override
-  public boolean hasEveryFile(String folder, int segments) {
-    return true;
+  public OptionalInt shortSegment(String folder, int from) {
+    return OptionalInt.empty();
   }
 
   private List<String> names(String folder, String start) throws IOException {

@@ -5,13 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.Manifest;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.origin.CopyLabel;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.UnfinishedShow;
-import com.lumendome.origin.VersionOrder;
 import com.lumendome.store.S3Storage.Stored;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +31,7 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
   public record Result(Copy copy, int sent, int alreadyThere) {}
 
   /** {@code progress} is told how many segments are done, on the calling thread. */
-  public Result run(VersionOrder order, IntConsumer progress) throws IOException {
+  public Result run(IntConsumer progress) throws IOException {
     Manifest manifest = source.manifest();
     Stored title = store.put(key(UnfinishedShow.TITLE_FILE), manifest.title().getBytes(UTF_8));
     Map<String, String> stored = store.tags(key(""));
@@ -69,15 +68,14 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
       throw new IOException("files of the show were deleted from " + store.name() + " meanwhile");
     }
     StoredCopy copy = new StoredCopy(store, folder);
-    Instant date = order.nextDate(store, manifest);
-    FilmCoding made = source.describe(manifest, date).film();
-    if (made != null) {
-      order.filmOf(store, manifest, made).writeTo(copy);
+    CopyLabel label = CopyLabel.unrequested();
+    for (FilmCoding film : source.films()) {
+      copy.writeFilm(film, source.describe(manifest, label.date()).withoutTwin());
     }
-    copy.date(date);
+    copy.label(label);
     sent += send(List.of("manifest"), Map.of());
     store.delete(title);
-    return new Result(copy.describe(manifest, date), sent, files.size() + 1 - sent);
+    return new Result(copy.describe(manifest, label.date()), sent, files.size() + 1 - sent);
   }
 
   private int send(List<String> files, Map<String, String> stored) throws IOException {

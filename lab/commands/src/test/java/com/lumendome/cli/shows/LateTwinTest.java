@@ -1,15 +1,16 @@
 package com.lumendome.cli.shows;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.media.Digest;
-import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
@@ -22,16 +23,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LateTwinTest {
   private static final String GOOD = "a".repeat(64);
   private static final String BAD = "b".repeat(64);
+  private static final String TWIN = "c".repeat(64);
 
-  @Test
-  void aTwinIsRefusedIfItsVersionWasUnpublishedDuringTheEncode(@TempDir Path folder)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTwinIsRefusedIfItsVersionWasUnpublishedAtAnyTimeBeforeItsCommit(
+      boolean hasEarlierVersion, @TempDir Path folder) throws IOException {
     Path file = folder.resolve("cluster.yaml");
     ClusterFile cluster = LocalCluster.create(file, 1);
     FolderStorage storage = new FolderStorage(Files.createDirectories(cluster.settings().shows()));
@@ -46,20 +50,24 @@ class LateTwinTest {
           .atMost(Duration.ofSeconds(60))
           .ignoreExceptions()
           .until(() -> catalogue.named("encore").isEmpty());
-      for (String id : List.of(GOOD, BAD)) {
+      for (String id : hasEarlierVersion ? List.of(GOOD, BAD) : List.of(BAD)) {
         FilmCoding film = new FilmCoding(id, VideoCodec.H264);
         catalogue.commit(
-            new CatalogueChange.Publish(
+            new CatalogueChange.Sell(
                 new CatalogueChange.Copy(id, "encore", 2, 1, Instant.now(), id, film), false));
       }
       FilmCoding twin = new FilmCoding(BAD, VideoCodec.AV1);
-      publication.versions(storage, "encore").requireH264Stays(twin);
+      Av1Rule rule = publication.ruleFor(twin, "encore", storage);
 
       catalogue.commit(new CatalogueChange.Unpublish(BAD, List.of()));
 
-      Manifest encoded = new Manifest("encore", 2, 1, Digest.ZERO, null);
-      assertThatThrownBy(() -> publication.filmOf(storage, encoded, twin))
-          .hasMessageContaining("--av1-only");
+      CatalogueChange.Copy encoded =
+          new CatalogueChange.Copy(
+              TWIN, "encore", 2, 1, Instant.now(), TWIN, twin, rule, List.of());
+      assertThatThrownBy(() -> publication.sell(encoded, false)).hasMessageContaining("--av1-only");
+      catalogue.commit(
+          new CatalogueChange.Requested(List.of(new CatalogueChange.Offer(encoded, 0))));
+      assertThat(catalogue.named(TWIN)).noneMatch(ShowEntry::sellable);
     }
   }
 }

@@ -6,7 +6,9 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.origin.FolderStorage;
+import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -35,6 +37,7 @@ record Warmup(
 
   void run() throws IOException, InterruptedException {
     awaitNodes();
+    awaitShows();
     int earlierViewers = scenario.shows().stream().mapToInt(show -> show.history().size()).sum();
     if (earlierViewers > 0) {
       listener.step("Uploading the traces of " + earlierViewers + " earlier viewers");
@@ -66,6 +69,15 @@ record Warmup(
               why);
         }
       }
+      alarm.sleep(POLL);
+    }
+  }
+
+  /** An origin checks every file of a new show before it commits it. */
+  private void awaitShows() throws IOException, InterruptedException {
+    OriginClient origins = new OriginClient(cluster, operator);
+    while (origins.unfinished().unfinished().stream()
+        .anyMatch(show -> UnfinishedShow.BEING_CHECKED.equals(show.damage()))) {
       alarm.sleep(POLL);
     }
   }

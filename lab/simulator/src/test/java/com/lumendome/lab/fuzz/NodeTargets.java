@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.server.shows.WarmedShowsDoor;
 import com.lumendome.edge.viewings.ViewingsDoor;
 import com.lumendome.node.http.Json;
+import com.lumendome.origin.CopyLabel;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.StoredCopy;
-import com.lumendome.origin.VersionOrder;
 import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.Ledger;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The small files that nodes keep, which a disk may damage, and what they ask and answer of them.
@@ -75,7 +74,7 @@ final class NodeTargets {
               copy.date()
                   .ifPresent(
                       date ->
-                          assertThat(VersionOrder.after(Stream.of(date)))
+                          assertThat(CopyLabel.after(date))
                               .as("the next version's date")
                               .isAfter(date));
             }));

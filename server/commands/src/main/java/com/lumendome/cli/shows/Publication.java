@@ -1,7 +1,8 @@
 package com.lumendome.cli.shows;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueClient;
@@ -11,25 +12,27 @@ import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.origin.FilmNotes;
+import com.lumendome.origin.EarlierEncoding;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.FolderStorage.Show;
+import com.lumendome.origin.LatestPublish;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer.Sighting;
+import com.lumendome.origin.ShowMaker;
 import com.lumendome.origin.ShowStorage;
-import com.lumendome.origin.StoredVersions;
+import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.UnfinishedShow;
-import com.lumendome.origin.UnpublishMarks;
-import com.lumendome.origin.VersionOrder;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -38,9 +41,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A publish's dealings with the catalogue. Before the cluster runs, or without the operator's
- * credential, it goes by the storage alone, and leaves the commit to an origin.
+ * credential, it leaves a request in the storage, which an origin commits.
  */
-final class Publication implements VersionOrder, AutoCloseable {
+final class Publication implements AutoCloseable {
   /** Publishing needs no origin, so a silent one must not hold it up for long. */
   private static final Duration NODE_TIMEOUT = Duration.ofSeconds(4);
 
@@ -58,145 +61,167 @@ final class Publication implements VersionOrder, AutoCloseable {
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
 
-  private boolean av1Only;
-
   Publication(ClusterFile cluster, Consumer<String> notes) {
     this.cluster = cluster;
     this.notes = notes;
     clients = connect(cluster);
   }
 
+  /** Empty if it cannot be asked. It throws during an upgrade, when nothing may be published. */
+  Optional<ShowCatalogue> catalogue() {
+    Optional<ControlView> view;
+    try {
+      view = running().map(up -> up.log.view(ShowCatalogue.KIND));
+    } catch (LogUnavailableException e) {
+      logFailure = String.valueOf(e.getMessage());
+      return Optional.empty();
+    }
+    view.ifPresent(it -> it.requirePastGate("publishing"));
+    return view.map(it -> it.part(ShowCatalogue.KIND));
+  }
+
   /** The prefix that a bucket must take this show under. */
   String folderIn(ShowStorage bucket, String id) throws IOException {
-    Optional<List<ShowEntry>> known = running().flatMap(up -> ask(up, id));
+    Optional<ShowEntry> known =
+        catalogue().map(it -> it.listing(id)).filter(it -> !it.equals(ShowEntry.unknown(id)));
     return known.isPresent()
-        ? known.get().getFirst().folder()
-        : ShowEntry.folderAfter(id, new UnpublishMarks(bucket).latest(id));
+        ? known.get().folder()
+        : bucket.foldersOf(id).stream()
+            .max(Comparator.comparingLong(ShowEntry::serialIn))
+            .orElse(id);
   }
 
-  /** Origins that answer have given the catalogue every version that they store. */
-  @Override
-  public Instant nextDate(ShowStorage storage, Manifest show) throws IOException {
-    Optional<Clients> up = running();
-    boolean looked = haveOriginsLook(up, show.title());
-    Optional<List<ShowEntry>> versions = up.flatMap(it -> ask(it, show.title()));
-    List<Instant> dates = new ArrayList<>();
-    versions.orElse(List.of()).forEach(version -> dates.add(version.published()));
-    if (!looked || versions.isEmpty()) {
-      dates.add(VersionOrder.newestStored(storage, show));
+  /**
+   * The rule under which the log is to judge an AV1 show of this film. An encode takes hours, so
+   * this refuses one that the log would refuse now.
+   */
+  Av1Rule ruleFor(FilmCoding film, String title, ShowStorage storage) throws IOException {
+    Optional<List<ShowEntry>> versions = catalogue().map(it -> it.named(title));
+    if (ShowCatalogue.isSoldInH264(film, versions.orElse(List.of()))) {
+      return Av1Rule.NEVER;
     }
-    return VersionOrder.after(dates.stream());
-  }
-
-  @Override
-  public FilmNotes filmOf(ShowStorage storage, Manifest show, FilmCoding made) throws IOException {
-    FilmVersions versions = versions(storage, show.title());
-    FilmCoding film = versions.filmToState(show.id().toString(), made);
-    if (!av1Only) {
-      // Asked again, since the encode can take hours.
-      versions.requireH264Stays(film);
+    boolean storedForAll = false;
+    for (StoredCopy version : StoredCopy.ofTitle(storage, title)) {
+      List<FilmCoding> films = version.films();
+      if (films.contains(new FilmCoding(film.source(), VideoCodec.H264))) {
+        return Av1Rule.NEVER;
+      }
+      storedForAll |= films.stream().noneMatch(it -> it.codec() == VideoCodec.AV1);
     }
-    return new FilmNotes(film, made, av1Only);
+    if (versions.map(known -> ShowCatalogue.wouldDisplaceH264(film, known)).orElse(storedForAll)) {
+      throw new BadInputException(
+          "this AV1 show would take the title's H.264 version off sale, which is not known to be of the same file and options."
+              + " Publish the film without --codec first, or give --av1-only");
+    }
+    return Av1Rule.IF_IT_DISPLACES_NONE;
   }
 
-  /** Lets the show lock out the devices that have only H.264. */
-  void allowAv1Only() {
-    av1Only = true;
-  }
-
-  /** A bucket is not searched if an origin has just done so. */
-  FilmVersions versions(ShowStorage storage, String title) throws IOException {
-    Optional<Clients> up = running();
-    boolean looked = haveOriginsLook(up, title);
-    Optional<List<ShowEntry>> known = up.flatMap(it -> ask(it, title));
-    return new FilmVersions(
-        storage,
-        (looked && known.isPresent() && storage.isBucket())
-            ? known.get()
-            : StoredVersions.beside(known.orElse(List.of()), storage, title),
-        known.isPresent());
+  /**
+   * The copies of the shows on sale that the same film gave under other ids. One that is lost is to
+   * be put in this storage.
+   */
+  List<EarlierEncoding> earlierEncodings(Copy published, ShowMaker maker, ShowStorage storage)
+      throws IOException {
+    FilmCoding film = maker.film().orElseThrow();
+    Optional<ShowCatalogue> known = catalogue();
+    if (known.isEmpty()) {
+      return EarlierEncoding.storedBeside(published, storage, maker);
+    }
+    List<EarlierEncoding> found = new ArrayList<>();
+    for (ShowEntry show : known.get().named(published.title())) {
+      if (!show.sellable()
+          || !show.isIn(film.codec())
+          || !show.isOf(film)
+          || show.id().equals(published.id())) {
+        continue;
+      }
+      List<String> folders =
+          storage.isBucket()
+              ? List.of(show.folder())
+              : StoredCopy.among(storage.names("")).stream()
+                  .filter(it -> it.startsWith(show.id()))
+                  .toList();
+      for (String folder :
+          folders.isEmpty() && mayBeLost(show.id()) ? List.of(show.folder()) : folders) {
+        found.add(new EarlierEncoding(show, new StoredCopy(storage, folder)));
+      }
+    }
+    return found;
   }
 
   /** False only if origins answer, and each of those has the show. */
-  boolean mayBeLost(String id) {
-    List<Sighting> seen = running().map(up -> up.origins.look(id).seen()).orElse(List.of());
-    return seen.isEmpty() || !seen.stream().allMatch(Sighting::holds);
+  private boolean mayBeLost(String id) {
+    List<Sighting> seen = look(id).seen();
+    return seen.isEmpty() || seen.stream().anyMatch(it -> it.whole().isEmpty());
   }
 
-  private static boolean haveOriginsLook(Optional<Clients> up, String title) {
-    return up.filter(it -> !it.origins.look(title).seen().isEmpty()).isPresent();
+  OriginClient.Sightings look(String idOrTitle) {
+    return running()
+        .map(up -> up.origins.look(idOrTitle))
+        .orElse(new OriginClient.Sightings(List.of(), Map.of()));
   }
 
-  /** The one copy of this id or title that an origin keeps off sale. */
-  Copy heldBack(String idOrTitle) throws IOException {
-    Clients up = running().orElseThrow(() -> new IOException("no node answers the operator"));
-    OriginClient.Sightings look = up.origins.look(idOrTitle);
-    List<Copy> held = new ArrayList<>();
-    for (ShowEntry show : new CatalogueClient(up.log).named(idOrTitle)) {
-      for (UnfinishedShow copy : look.unfinished()) {
-        String folder = copy.folder();
-        Instant date = copy.date();
-        if (copy.id().equals(show.id())
-            && Boolean.TRUE.equals(copy.heldBack())
-            && folder != null
-            && date != null) {
-          held.add(
-              new Copy(
-                  show.id(),
-                  show.title(),
-                  show.seconds(),
-                  show.byteScale(),
-                  date,
-                  folder,
-                  show.film()));
-        }
-      }
-    }
-    if (held.isEmpty() && !look.silent().isEmpty()) {
-      throw new IOException(
-          "no such copy was found, but " + String.join("; ", look.silent().values()));
-    }
-    if (held.stream().map(Copy::id).distinct().count() != 1) {
-      throw new BadInputException(
-          "--keep needs the id of one show that is kept off sale; see 'lumen shows'");
-    }
-    return held.getFirst();
-  }
-
-  /** Puts a stored copy on sale, or says why it is not on sale yet. */
+  /** Puts a copy that this command has stored on sale, or leaves a request and says why. */
   void commit(ShowStorage storage, Copy copy) throws IOException {
-    Optional<Clients> up = running();
-    if (up.isEmpty()) {
-      leaveToOrigins(storage);
+    LatestPublish latest = new LatestPublish(storage);
+    ShowEntry seen = catalogue().map(it -> it.listing(copy.id())).orElse(null);
+    if (seen == null) {
+      latest.request(copy.folder(), ShowEntry.unknown(copy.id()));
       if (logFailure != null) {
         throw stillPending(logFailure);
       }
       notes.accept(
-          "the show is stored, and not on sale yet, since %s. An origin publishes it on finding it"
+          "the show is stored, and not on sale yet, since %s. An origin publishes it on finding it. One that was unpublished needs 'publish --keep' as well"
               .formatted(
                   clients.isEmpty()
                       ? "this machine has no operator's credential"
                       : "no node answers"));
       return;
     }
-    OriginClient origins = up.get().origins;
-    if (!storage.isBucket() && !mayCommit(up.get(), storage, copy)) {
-      return;
+    // Origins that have seen the copy can sell it from the moment of the commit.
+    OriginClient.Sightings look = lookPatiently(copy);
+    if (!storage.isBucket()) {
+      if (seen.sellable()
+          && !isBeingChecked(copy.id(), look)
+          && look.whole().stream().noneMatch(it -> it.date().equals(copy.date()))) {
+        requireSilentServer(storage, look);
+      }
+      // To commit a show that no origin holds would stop the sales of its title.
+      if (look.whole().isEmpty()) {
+        latest.request(copy.folder(), seen);
+        notes.accept(
+            "the show is written, and not on sale yet, since no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
+        return;
+      }
     }
-    CatalogueClient.Done done;
     try {
-      done =
-          new CatalogueClient(up.get().log)
-              .commit(new CatalogueChange.Publish(copy, storage.isBucket()));
+      latest.note(sell(copy, storage.isBucket()).published());
     } catch (LogUnavailableException e) {
-      leaveToOrigins(storage);
+      latest.request(copy.folder(), seen);
       throw stillPending(String.valueOf(e.getMessage()));
+    } catch (BadInputException lacksTwin) {
+      if (copy.withoutTwin() != Av1Rule.NEVER) {
+        throw lacksTwin;
+      }
+      // The twin may be on its way.
+      latest.request(copy.folder(), seen);
+      throw new IOException(lacksTwin.getMessage(), lacksTwin);
     }
+  }
+
+  /**
+   * Commits a copy that origins hold. It throws {@link LogUnavailableException} if the log is out
+   * of reach.
+   */
+  ShowEntry sell(Copy copy, boolean inBucket) throws IOException {
+    Clients up = clients.orElseThrow();
+    CatalogueClient.Done done =
+        new CatalogueClient(up.log).commit(new CatalogueChange.Sell(copy, inBucket));
     ShowEntry show = done.entries().getFirst();
     if (!show.sellable() || !show.copies().contains(copy.date())) {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
     }
-    AccessClient nodes = new AccessClient(cluster, origins.client());
+    AccessClient nodes = new AccessClient(cluster, up.origins.client());
     if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
       // Until they have the change, sites refuse its earlier tickets.
       nodes
@@ -205,13 +230,14 @@ final class Publication implements VersionOrder, AutoCloseable {
           .forEach(why -> notes.accept("not yet known to " + why));
     }
     List<Show> versions =
-        ask(up.get(), copy.title()).orElse(List.of()).stream()
+        catalogue().map(it -> it.named(copy.title())).orElse(List.of()).stream()
             .filter(ShowEntry::sellable)
             .map(Show::of)
             .toList();
     if (versions.size() > 1) {
       SoldVersion.among(versions, nodes.survey()).forEach(sold -> notes.accept(sold.notice()));
     }
+    return show;
   }
 
   @Override
@@ -223,41 +249,7 @@ final class Publication implements VersionOrder, AutoCloseable {
         });
   }
 
-  /** A commit of a folder's copy that no origin holds would stop the sales of its title. */
-  private boolean mayCommit(Clients up, ShowStorage storage, Copy copy) throws IOException {
-    OriginClient.Sightings look = lookPatiently(up.origins, copy);
-    List<ShowEntry> versions =
-        ask(up, copy.title()).orElseThrow(() -> stillPending(String.valueOf(logFailure)));
-    if (isHeld(look)) {
-      requireTwinOnSale(copy, versions);
-    }
-    boolean isUnseenRepair =
-        versions.stream()
-            .anyMatch(it -> it.id().equals(copy.id()) && it.sellable() && !it.knows(copy.date()));
-    if (isUnseenRepair && !isBeingChecked(copy.id(), look)) {
-      requireSilentServer(storage, look);
-    }
-    if (isHeld(look)) {
-      return true;
-    }
-    notes.accept(
-        "the show is written, and not on sale yet, since no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
-    // A silent origin publishes a new show on its return, but holds back one that was unpublished.
-    boolean returns = versions.stream().anyMatch(it -> it.id().equals(copy.id()));
-    return returns && !look.silent().isEmpty() && versions.stream().noneMatch(ShowEntry::sellable);
-  }
-
-  /** The earlier checks count a twin that is stored, which may be only half copied. */
-  private void requireTwinOnSale(Copy copy, List<ShowEntry> versions) throws IOException {
-    FilmCoding film = copy.film();
-    if (!av1Only && film != null && ShowCatalogue.wouldDisplaceH264(film, versions)) {
-      throw new IOException(
-          "the AV1 show is stored, and waits for its twin in H.264, which no origin has whole."
-              + " Finish copying that, publish the film without --codec, or give --av1-only");
-    }
-  }
-
-  /** An origin that serves the folder, and answers, has told the catalogue the copy's new date. */
+  /** For a repair whose new date no origin that answers has seen. */
   private void requireSilentServer(ShowStorage folder, OriginClient.Sightings look)
       throws IOException {
     String advice =
@@ -276,19 +268,14 @@ final class Publication implements VersionOrder, AutoCloseable {
         .anyMatch(it -> it.id().equals(id) && UnfinishedShow.BEING_CHECKED.equals(it.damage()));
   }
 
-  private static boolean isHeld(OriginClient.Sightings look) {
-    return look.seen().stream().anyMatch(Sighting::holds);
-  }
-
   /** Waits for origins that are still checking its files. */
-  private static OriginClient.Sightings lookPatiently(OriginClient origins, Copy copy) {
+  private OriginClient.Sightings lookPatiently(Copy copy) {
     long untilNs =
         System.nanoTime()
             + CHECK_A_SEGMENT.multipliedBy(copy.seconds()).plus(NODE_TIMEOUT).toNanos();
     while (true) {
-      OriginClient.Sightings look = origins.look(copy.id());
-
-      if (isHeld(look) || !isBeingChecked(copy.id(), look) || System.nanoTime() > untilNs) {
+      OriginClient.Sightings look = look(copy.id());
+      if (!isBeingChecked(copy.id(), look) || System.nanoTime() > untilNs) {
         return look;
       }
       LockSupport.parkNanos(LOOK_PAUSE.toNanos());
@@ -300,21 +287,6 @@ final class Publication implements VersionOrder, AutoCloseable {
         "the show is stored, but is not published: "
             + why.replaceFirst("\\. (Nothing was changed|The change may).*", "")
             + ". The change may still take effect, since an origin publishes the show once the log answers");
-  }
-
-  private static void leaveToOrigins(ShowStorage storage) throws IOException {
-    if (storage.isBucket()) {
-      new UnpublishMarks(storage).announce();
-    }
-  }
-
-  private Optional<List<ShowEntry>> ask(Clients up, String idOrTitle) {
-    try {
-      return Optional.of(new CatalogueClient(up.log).named(idOrTitle));
-    } catch (LogUnavailableException e) {
-      logFailure = String.valueOf(e.getMessage());
-      return Optional.empty();
-    }
   }
 
   /** Asked anew each time, since a film may take a day. */

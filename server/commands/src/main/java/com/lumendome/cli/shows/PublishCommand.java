@@ -9,6 +9,7 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.Causes;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.config.ClusterFile;
@@ -17,7 +18,6 @@ import com.lumendome.node.config.StoreSpec.Bucket;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.origin.EarlierEncoding;
-import com.lumendome.origin.FilmNotes;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.Publisher;
@@ -26,7 +26,6 @@ import com.lumendome.origin.ShowStorage;
 import com.lumendome.origin.StoredCopy;
 import com.lumendome.origin.SyntheticShow;
 import com.lumendome.origin.UploadLock;
-import com.lumendome.origin.VersionOrder;
 import com.lumendome.packager.FilmPart;
 import com.lumendome.packager.JoinedShow;
 import com.lumendome.packager.PartStore;
@@ -36,8 +35,6 @@ import com.lumendome.store.ShowUpload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -90,7 +87,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Option(
       names = "--keep",
       description =
-          "Make nothing, but put on sale the stored copy that 'lumen shows' says is kept off sale. TITLE may be its id.")
+          "Make nothing, but check and put on sale a copy in the shows folder's .incoming, or one that 'lumen shows' says is kept off sale. TITLE may be its id.")
   private boolean keep;
 
   @Spec private CommandSpec spec;
@@ -118,22 +115,18 @@ public final class PublishCommand implements Callable<Integer> {
             ? cluster.settings().shows()
             : cluster.dataFolder(cluster.member(origin, Role.ORIGIN).id());
     try (Publication publication = new Publication(cluster, this::note)) {
-      if (film.av1Only) {
-        publication.allowAv1Only();
-      }
+      publication.catalogue(); // It refuses during an upgrade, before any work is done.
       Copy copy;
-      if (keep) {
-        copy = keep(cluster, publication);
-      } else if (bucket.isPresent()) {
-        copy = makeAndUpload(cluster, bucket.get(), maker(cluster), publication);
+      if (bucket.isPresent()) {
+        try (S3Storage store =
+            S3Storage.patient(bucket.get(), new Keys(cluster.settings().keys()))) {
+          copy =
+              keep ? keep(shows, store, publication) : makeAndUpload(cluster, store, publication);
+        }
       } else {
         PublishChecks.checkOwner(shows);
         FolderStorage storage = new FolderStorage(shows);
-        ShowMaker maker = maker(cluster);
-        keepH264(maker.film(), title, storage, publication);
-        copy = write(maker, storage, publication);
-        publication.commit(storage, copy);
-        tendOtherVersions(maker, copy, storage, shows, publication);
+        copy = keep ? keep(shows, storage, publication) : make(cluster, storage, publication);
       }
       spec.commandLine().getOut().println(copy.id());
     }
@@ -143,25 +136,71 @@ public final class PublishCommand implements Callable<Integer> {
     return ExitStatus.OK;
   }
 
-  /** In a bucket it goes to a new prefix, since a delete may still be aimed at the old one. */
-  private Copy keep(ClusterFile cluster, Publication publication) throws IOException {
-    if (spec.commandLine().getParseResult().matchedOptions().size() > (film.av1Only ? 2 : 1)) {
-      throw new BadInputException("--keep goes with no other option but --av1-only");
+  private Copy make(ClusterFile cluster, FolderStorage shows, Publication publication)
+      throws IOException {
+    ShowMaker maker = maker(cluster);
+    Copy copy = write(maker, shows, rule(maker, shows, publication));
+    FilmCoding made = maker.film().orElse(null);
+    if (made != null && made.codec() == VideoCodec.H264) {
+      // A twin that was made first may be copied to an origin first.
+      FilmCoding av1 = new FilmCoding(made.source(), VideoCodec.AV1);
+      for (StoredCopy twin : StoredCopy.ofFilm(shows, av1)) {
+        if (twin.title().equals(title)) {
+          twin.writeFilm(av1, Av1Rule.NEVER);
+        }
+      }
     }
-    Copy held = publication.heldBack(title);
-    Optional<Bucket> bucket = cluster.settings().store().s3();
-    if (bucket.isEmpty()) {
-      FolderStorage shows = new FolderStorage(cluster.settings().shows());
-      keepH264(Optional.ofNullable(held.film()), held.title(), shows, publication);
-      publication.commit(shows, held);
-      return held;
+    publication.commit(shows, copy);
+    mendEarlierEncodings(maker, copy, shows, shows.path(), publication);
+    return copy;
+  }
+
+  private Copy keep(Path shows, ShowStorage storage, Publication publication) throws IOException {
+    if (spec.commandLine().getParseResult().matchedOptions().stream()
+        .anyMatch(
+            option ->
+                !List.of("--keep", "--av1-only", "--origin").contains(option.longestName()))) {
+      throw new BadInputException("--keep goes with no other option but --av1-only and --origin");
     }
-    try (S3Storage store = S3Storage.patient(bucket.get(), new Keys(cluster.settings().keys()))) {
-      keepH264(Optional.ofNullable(held.film()), held.title(), store, publication);
-      Copy copy = upload(new StoredCopy(store, held.folder()), held, store, publication);
-      publication.commit(store, copy);
-      return copy;
+    KeptCopy kept = KeptCopy.find(title, shows, storage, publication);
+    if (kept.here().isEmpty()) {
+      Copy far = kept.reported().orElseThrow();
+      publication.sell(asAsked(far), false);
+      return far;
     }
+    Copy copy = bringIn(kept.here().get(), shows, storage, publication);
+    if (film.av1Only && copy.film() != null) {
+      new StoredCopy(storage, copy.folder()).writeFilm(copy.film(), Av1Rule.ALWAYS);
+    }
+    publication.commit(storage, asAsked(copy));
+    return copy;
+  }
+
+  /**
+   * Leave to lock devices out was given for an earlier publish, and the title may have changed
+   * since.
+   */
+  private Copy asAsked(Copy copy) {
+    return film.av1Only
+        ? copy.under(Av1Rule.ALWAYS)
+        : copy.withoutTwin() == Av1Rule.ALWAYS ? copy.under(Av1Rule.IF_IT_DISPLACES_NONE) : copy;
+  }
+
+  /**
+   * In a bucket, an unpublished show goes to a new prefix, since a delete may still be aimed at the
+   * old one.
+   */
+  private Copy bringIn(StoredCopy source, Path shows, ShowStorage storage, Publication publication)
+      throws IOException {
+    if (!(storage instanceof S3Storage store)) {
+      return new Publisher(shows, this::note).bringIn(source, _ -> {});
+    }
+    Manifest show = source.requireIntact(_ -> {}).manifest();
+    Copy copy = upload(source, show.id().toString(), show.segments(), store, publication);
+    if (source.storage() instanceof FolderStorage incoming) {
+      Folders.delete(incoming.path().resolve(source.folder()));
+    }
+    return copy;
   }
 
   private ShowMaker maker(ClusterFile cluster) throws IOException {
@@ -175,32 +214,23 @@ public final class PublishCommand implements Callable<Integer> {
     return new JoinedShow(joined, film.join, this::note);
   }
 
-  private void keepH264(
-      Optional<FilmCoding> made, String ofTitle, ShowStorage storage, Publication publication)
+  private Av1Rule rule(ShowMaker maker, ShowStorage storage, Publication publication)
       throws IOException {
-    if (made.isPresent() && made.get().codec() == VideoCodec.AV1 && !film.av1Only) {
-      publication.versions(storage, ofTitle).requireH264Stays(made.get());
-    }
+    Optional<FilmCoding> av1 = maker.film().filter(it -> it.codec() == VideoCodec.AV1);
+    return av1.isEmpty() || film.av1Only
+        ? Av1Rule.ALWAYS
+        : publication.ruleFor(av1.get(), title, storage);
   }
 
-  private void tendOtherVersions(
+  private void mendEarlierEncodings(
       ShowMaker maker, Copy published, ShowStorage storage, Path work, Publication publication)
       throws IOException {
     if (published.film() == null) {
       return;
     }
-    FilmVersions versions = publication.versions(storage, title);
-    try {
-      versions.markPairs();
-    } catch (IOException e) {
-      note(
-          "the AV1 show cannot be marked as paired, so copy it only after its twin: "
-              + Causes.describe(e));
-    }
-    for (EarlierEncoding show :
-        versions.earlierEncodings(published, maker, publication::mayBeLost)) {
+    for (EarlierEncoding show : publication.earlierEncodings(published, maker, storage)) {
       try (Progress progress = new Progress("Checking")) {
-        new Publisher(work, publication, this::note)
+        new Publisher(work, this::note)
             .mend(show, maker, done -> progress.show(done, show.entry().seconds()));
       }
     }
@@ -228,59 +258,50 @@ public final class PublishCommand implements Callable<Integer> {
     spec.commandLine().getErr().println("lumen: " + Excerpt.of(note));
   }
 
-  private Copy write(ShowMaker maker, FolderStorage shows, VersionOrder order) throws IOException {
-    List<Instant> dates = new ArrayList<>();
-    VersionOrder noted =
-        new VersionOrder() {
-          @Override
-          public Instant nextDate(ShowStorage storage, Manifest show) throws IOException {
-            dates.add(order.nextDate(storage, show));
-            return dates.getLast();
-          }
-
-          @Override
-          public FilmNotes filmOf(ShowStorage storage, Manifest show, FilmCoding made)
-              throws IOException {
-            return order.filmOf(storage, show, made);
-          }
-        };
+  private Copy write(ShowMaker maker, FolderStorage shows, Av1Rule withoutTwin) throws IOException {
     try (Progress progress = new Progress("Publishing")) {
-      Manifest show =
-          new Publisher(shows.path(), noted, this::note)
-              .publish(maker, done -> progress.show(done, Math.max(done, maker.seconds())));
-      progress.show(show.segments(), show.segments());
-      return shows.placeOf(show.id()).describe(show, dates.getLast());
+      Copy show =
+          new Publisher(shows.path(), this::note)
+              .store(
+                  maker, withoutTwin, done -> progress.show(done, Math.max(done, maker.seconds())));
+      progress.show(show.seconds(), show.seconds());
+      return show;
     }
   }
 
-  private Copy makeAndUpload(
-      ClusterFile cluster, Bucket bucket, ShowMaker maker, Publication publication)
+  private Copy makeAndUpload(ClusterFile cluster, S3Storage store, Publication publication)
       throws IOException {
+    ShowMaker maker = maker(cluster);
     FolderStorage waiting = new FolderStorage(LocalLeftovers.uploadFolder(cluster));
-    try (S3Storage store = S3Storage.patient(bucket, new Keys(cluster.settings().keys()));
-        Closeable _ = UploadLock.take(waiting.path(), title, this::note)) {
+    try (Closeable _ = UploadLock.take(waiting.path(), title, this::note)) {
       // A wrong bucket or key shows now, and not after the show has been made.
       store.foldersOf(Digest.ZERO.toString());
-      keepH264(maker.film(), title, store, publication);
-      Copy made = write(maker, waiting, (_, _) -> Instant.now());
-      Copy copy = upload(new StoredCopy(waiting, made.folder()), made, store, publication);
+      Copy made = write(maker, waiting, rule(maker, store, publication));
+      Copy copy =
+          upload(
+              new StoredCopy(waiting, made.folder()),
+              made.id(),
+              made.seconds(),
+              store,
+              publication);
       Folders.delete(waiting.path().resolve(made.folder()));
       publication.commit(store, copy);
-      tendOtherVersions(maker, copy, store, waiting.path(), publication);
+      mendEarlierEncodings(maker, copy, store, waiting.path(), publication);
       return copy;
     }
   }
 
-  private Copy upload(StoredCopy source, Copy show, S3Storage store, Publication publication)
+  private Copy upload(
+      StoredCopy source, String id, int seconds, S3Storage store, Publication publication)
       throws IOException {
     ShowUpload.Result result;
     try (Progress progress = new Progress("Uploading")) {
       result =
-          new ShowUpload(source, store, publication.folderIn(store, show.id()))
-              .run(publication, done -> progress.show(done, show.seconds()));
+          new ShowUpload(source, store, publication.folderIn(store, id))
+              .run(done -> progress.show(done, seconds));
     } catch (IOException e) {
       throw new IOException(
-          Causes.describe(e) + "; run the command again to resume, or unpublish " + show.id(), e);
+          Causes.describe(e) + "; run the command again to resume, or unpublish " + id, e);
     }
     spec.commandLine()
         .getErr()

@@ -2,7 +2,6 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.media.Excerpt;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
@@ -11,7 +10,6 @@ import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -59,7 +57,7 @@ public final class ShowsCommand implements Callable<Integer> {
       unfinished
           .join()
           .unfinished()
-          .forEach(show -> err.println(unfinished(show, "the origins' storage")));
+          .forEach(show -> err.println("lumen: " + show.notice("the origins' storage")));
       unfinished.join().silent().entrySet().stream()
           .filter(origin -> !holdings.silent().containsKey(origin.getKey()))
           .forEach(
@@ -92,37 +90,8 @@ public final class ShowsCommand implements Callable<Integer> {
     search
         .unreadable()
         .forEach(why -> err.println("lumen: this lacks the unfinished shows in " + whose + why));
-    search.found().forEach(left -> err.println(unfinished(left.show(), whose + left.folder())));
-  }
-
-  private static String unfinished(UnfinishedShow show, String place) {
-    String title = show.title().isEmpty() ? "a show" : "'" + Excerpt.of(show.title()) + "'";
-    return "lumen: %s%s is %s"
-        .formatted(title, show.id().isEmpty() ? "" : " (" + show.id() + ")", state(show, place));
-  }
-
-  private static String state(UnfinishedShow show, String place) {
-    if (Boolean.TRUE.equals(show.heldBack())) {
-      return "kept off sale in %s, since it may have been published before it was unpublished or after. Put it on sale with 'publish --keep', or delete it with 'unpublish'"
-          .formatted(place);
-    }
-    if (UnfinishedShow.WAITS_FOR_H264.equals(show.damage())) {
-      return "in %s, where %s. Copy that in, or add an empty file 'av1-only' to this show to lock out devices that lack AV1"
-          .formatted(place, show.damage());
-    }
-    if (UnfinishedShow.BEING_CHECKED.equals(show.damage())) {
-      return "in %s, where %s".formatted(place, show.damage());
-    }
-    if (Boolean.TRUE.equals(show.whole())) {
-      return "in %s, and waits for the control log".formatted(place);
-    }
-    String state =
-        show.damage() == null
-            ? "unfinished in " + place
-            : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(show.damage()));
-    return state
-        + (show.title().isEmpty() && show.id().isEmpty()
-            ? ". The next publish there removes it"
-            : ". Publish it again, or unpublish it");
+    search
+        .found()
+        .forEach(left -> err.println("lumen: " + left.show().notice(whose + left.folder())));
   }
 }

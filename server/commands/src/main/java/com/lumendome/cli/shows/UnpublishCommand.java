@@ -58,8 +58,7 @@ public final class UnpublishCommand implements Callable<Integer> {
         ControlClient log = new ControlClient(cluster)) {
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
       Unpublishing unpublishing =
-          Unpublishing.commit(
-              show, look.unfinished(), log, () -> PublicShowings.ask(cluster, quick));
+          Unpublishing.commit(show, look.remnants(), log, () -> PublicShowings.ask(cluster, quick));
       CatalogueClient.Done done = unpublishing.done();
       if (!unpublishing.sawShowings() && !done.entries().isEmpty()) {
         spec.commandLine()

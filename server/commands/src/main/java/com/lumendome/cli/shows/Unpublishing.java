@@ -32,6 +32,7 @@ public record Unpublishing(CatalogueClient.Done done, boolean sawShowings) {
     CatalogueClient catalogue = new CatalogueClient(log);
     for (int tried = 1; ; tried++) {
       ChangeId id = log.newChangeId();
+      log.requirePastGate("unpublishing");
       Optional<List<Showing>> showings = askShowings.get();
       Takedown takedown = new Takedown(show, catalogue.resolve(show).toUnpublish());
       showings.ifPresent(all -> takedown.checkShowings(all, catalogue));

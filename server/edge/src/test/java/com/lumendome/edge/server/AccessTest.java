@@ -14,7 +14,9 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
+import com.lumendome.node.catalogue.Av1Rule;
 import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
@@ -40,6 +42,7 @@ import com.lumendome.node.tickets.RevocationKey;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.Publisher;
+import com.lumendome.origin.SyntheticShow;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
@@ -521,7 +524,11 @@ class AccessTest {
     assertRefused("s1", ticket, Reason.UNKNOWN_SHOW, "unpublished");
 
     await().atMost(WAIT).until(() -> !Files.exists(folder.resolve("shows/" + show)));
-    publishEncore();
+    Copy again =
+        new Publisher(cluster.settings().shows())
+            .store(new SyntheticShow("encore", 1, 6, 0.01), Av1Rule.ALWAYS, _ -> {});
+    new OriginClient(cluster, operator).look("encore");
+    new CatalogueClient(log).commit(new CatalogueChange.Sell(again, false));
     awaitAnswer("s1", ticketOnceTheLogRuns("bob", 600), Welcome.class);
     assertThat(answer("s1", ticket)).isInstanceOf(Welcome.class);
     assertThat(packsIn("shows")).isEqualTo(6 * 6);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,12 @@ import org.jspecify.annotations.Nullable;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = CatalogueChange.Ask.class, name = "ask"),
+  @JsonSubTypes.Type(value = CatalogueChange.Sell.class, name = "sell"),
+  @JsonSubTypes.Type(value = CatalogueChange.Requested.class, name = "requested"),
   @JsonSubTypes.Type(value = CatalogueChange.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = CatalogueChange.Found.class, name = "found"),
   @JsonSubTypes.Type(value = CatalogueChange.Unpublish.class, name = "unpublish"),
+  @JsonSubTypes.Type(value = CatalogueChange.LostUnpublish.class, name = "lost-unpublish"),
   @JsonSubTypes.Type(value = CatalogueChange.Import.class, name = "import")
 })
 public sealed interface CatalogueChange {
@@ -37,7 +41,12 @@ public sealed interface CatalogueChange {
     }
   }
 
-  /** A whole copy of a show in a folder or a bucket. */
+  /**
+   * A whole copy of a show in a folder or a bucket.
+   *
+   * @param withoutTwin null unless it is a film in AV1
+   * @param otherSources see {@link ShowEntry#otherSources}
+   */
   record Copy(
       String id,
       String title,
@@ -45,30 +54,60 @@ public sealed interface CatalogueChange {
       double byteScale,
       Instant date,
       String folder,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Av1Rule withoutTwin,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources) {
     public Copy {
+      otherSources = Objects.requireNonNullElse(otherSources, List.of());
       Json.requirePresent(id, title, date, folder);
       if (!folder.matches(Digest.parse(id) + "(\\.[0-9]{1,18})?")) {
         throw new BadInputException("a copy's folder is not named after its show");
       }
     }
+
+    public Copy(
+        String id,
+        String title,
+        int seconds,
+        double byteScale,
+        Instant date,
+        String folder,
+        @Nullable FilmCoding film) {
+      this(id, title, seconds, byteScale, date, folder, film, null, List.of());
+    }
+
+    /** This copy under another rule, if it is in AV1. */
+    public Copy under(Av1Rule rule) {
+      return new Copy(
+          id,
+          title,
+          seconds,
+          byteScale,
+          date,
+          folder,
+          film,
+          withoutTwin == null ? null : rule,
+          otherSources);
+    }
   }
 
   /**
-   * The operator has stored this copy, which becomes its title's newest version.
+   * The operator has stored this copy, which becomes its title's newest version. It is refused if
+   * it breaks its {@link Av1Rule}.
    *
-   * @param inBucket if so, it is refused in a folder at which a delete may still be aimed
+   * @param inBucket if so, it does nothing in a folder at which a delete may still be aimed
    */
-  record Publish(Copy copy, boolean inBucket) implements CatalogueChange {
-    public Publish {
+  record Sell(Copy copy, boolean inBucket) implements CatalogueChange {
+    public Sell {
       Json.requirePresent(copy);
     }
   }
 
   /**
-   * A copy that an origin has come upon.
+   * A copy whose publisher could not commit it, and has left a request.
    *
-   * @param follows the serial of an unpublishing that its storage shows it to follow, or 0
+   * @param follows the serial of the unpublishing that the publisher saw, or 0. A request undoes no
+   *     other
    */
   record Offer(Copy copy, long follows) {
     public Offer {
@@ -76,7 +115,24 @@ public sealed interface CatalogueChange {
     }
   }
 
-  /** They take their places among their titles' versions by their dates. */
+  /**
+   * They take their places among their titles' versions by their dates, since a request may be
+   * found late. One that breaks its {@link Av1Rule} is skipped.
+   */
+  record Requested(List<Offer> offers) implements CatalogueChange {
+    public Requested {
+      offers = List.copyOf(offers);
+    }
+  }
+
+  /** A {@link Sell} in a log of format 1, which knew no rule on twins. */
+  record Publish(Copy copy, boolean inBucket) implements CatalogueChange {
+    public Publish {
+      Json.requirePresent(copy);
+    }
+  }
+
+  /** Likewise, a {@link Requested}. */
   record Found(List<Offer> offers) implements CatalogueChange {
     public Found {
       offers = List.copyOf(offers);
@@ -99,6 +155,19 @@ public sealed interface CatalogueChange {
   record Unpublish(String show, List<Remnant> remnants) implements CatalogueChange {
     public Unpublish {
       Json.requirePresent(show, remnants);
+    }
+  }
+
+  /**
+   * An unpublishing that a node hands back to a log which was started without it. It names the
+   * copies that it withdrew, and does nothing if the show has any other, since that was published
+   * since.
+   *
+   * @param serial the one that it gave the show
+   */
+  record LostUnpublish(Remnant show, long serial) implements CatalogueChange {
+    public LostUnpublish {
+      Json.requirePresent(show);
     }
   }
 

@@ -1,16 +1,22 @@
 package com.lumendome.node.catalogue;
 
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Excerpt;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.node.catalogue.CatalogueChange.Ask;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
 import com.lumendome.node.catalogue.CatalogueChange.Found;
 import com.lumendome.node.catalogue.CatalogueChange.Import;
+import com.lumendome.node.catalogue.CatalogueChange.LostUnpublish;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
 import com.lumendome.node.catalogue.CatalogueChange.OldShow;
 import com.lumendome.node.catalogue.CatalogueChange.Publish;
 import com.lumendome.node.catalogue.CatalogueChange.Remnant;
+import com.lumendome.node.catalogue.CatalogueChange.Requested;
+import com.lumendome.node.catalogue.CatalogueChange.Sell;
 import com.lumendome.node.catalogue.CatalogueChange.Unpublish;
 import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.DenialHolder;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.http.Json;
 import java.io.DataInput;
@@ -18,38 +24,46 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Every show that the cluster has published or unpublished. Nodes that apply the same changes in
  * the same order hold the same entries, since it reads no clock. Any thread may read it.
  */
-public final class ShowCatalogue implements ControlPart {
+public final class ShowCatalogue implements ControlPart, DenialHolder {
   public static final PartKind<ShowCatalogue> KIND =
-      new PartKind<>("catalogue", _ -> new ShowCatalogue());
+      new PartKind<>("catalogue", ShowCatalogue::new);
 
   /** Serials from before the log were wall clocks in milliseconds, and are all below this. */
   private static final long OLD_SERIALS_END = 1L << 50;
 
   private final Map<String, ShowEntry> entries = new ConcurrentHashMap<>();
 
-  /** One of its own, on which a command may try changes out. */
-  public static ShowCatalogue of(List<ShowEntry> entries) {
-    ShowCatalogue catalogue = new ShowCatalogue();
-    entries.forEach(catalogue::put);
-    return catalogue;
+  /** Each title's versions, the newest first. Guarded by this. */
+  private final Map<String, List<ShowEntry>> byTitle = new HashMap<>();
+
+  private final ControlView state;
+
+  ShowCatalogue(ControlView state) {
+    this.state = state;
   }
 
   @Override
-  public byte[] apply(long index, byte[] change) {
-    return Json.write(apply(Json.read(change, CatalogueChange.class)));
+  public byte[] apply(long index, byte[] bytes) {
+    CatalogueChange change = Json.read(bytes, CatalogueChange.class);
+    if (change instanceof Sell || change instanceof Requested || change instanceof LostUnpublish) {
+      state.requirePastGate("publishing");
+    }
+    return Json.write(apply(change));
   }
 
   @Override
@@ -60,6 +74,35 @@ public final class ShowCatalogue implements ControlPart {
   @Override
   public void load(DataInput in) throws IOException {
     List.of(Json.load(in, ShowEntry[].class)).forEach(this::put);
+  }
+
+  @Override
+  public List<Lost> missingFrom(ControlView log, long sharedUpTo) {
+    ShowCatalogue present = log.part(KIND);
+    List<Lost> lost = new ArrayList<>();
+    for (ShowEntry own : all()) {
+      Remnant down = new Remnant(own.id(), own.title(), own.withdrawn());
+      ShowEntry theirs = present.listing(own.id());
+      String show = "'%s' (%s)".formatted(Excerpt.of(own.title()), own.id());
+      if (own.unpublished() && present.isLost(down)) {
+        if (!present.wasPublishedSince(down)) {
+          lost.add(new Repeat(Json.write(new LostUnpublish(down, own.serial()))));
+        } else if (theirs.sellable()) {
+          lost.add(
+              new Ask(
+                  "the unpublishing of %s was lost, and the show has been published again since. To take it down, run 'lumen unpublish FILE %s'"
+                      .formatted(show, own.id())));
+        }
+      } else if (own.sellable()
+          && !theirs.sellable()
+          && !own.copies().stream().allMatch(theirs.withdrawn()::contains)) {
+        lost.add(
+            new Ask(
+                "the publish of %s was lost. Repeat it with 'lumen publish FILE %s --keep'"
+                    .formatted(show, own.id())));
+      }
+    }
+    return lost;
   }
 
   /** It takes no lock. */
@@ -106,74 +149,54 @@ public final class ShowCatalogue implements ControlPart {
                     : sameFilm(newest, VideoCodec.H264, versions(newest.title())).orElse(newest));
   }
 
-  /** The copy as it is to be proposed. See {@link #filmToKeep}. */
-  public synchronized Copy keepingItsTwin(Copy copy) {
-    if (!entries.containsKey(copy.id())) {
-      return copy;
-    }
-    FilmCoding film = filmToKeep(copy.id(), copy.film(), versions(copy.title()));
-    return new Copy(
-        copy.id(),
-        copy.title(),
-        copy.seconds(),
-        copy.byteScale(),
-        copy.date(),
-        copy.folder(),
-        film);
-  }
-
-  /**
-   * The film of a show of which a new copy states this one. A copy may have lost its film, or have
-   * the same bytes from a retagged file or other options, and neither may part it from its twin.
-   */
-  public static @Nullable FilmCoding filmToKeep(
-      String id, @Nullable FilmCoding stated, List<ShowEntry> versions) {
-    return versions.stream()
-        .filter(known -> known.id().equals(id))
-        .filter(known -> stated == null || !inOtherCodecs(known, versions).isEmpty())
-        .findFirst()
-        .map(ShowEntry::film)
-        .orElse(stated);
-  }
-
   /** Whether a new show of this film would leave without H.264 a title that is sold in it. */
   public static boolean wouldDisplaceH264(FilmCoding film, List<ShowEntry> newestFirst) {
-    List<ShowEntry> sellable = newestFirst.stream().filter(ShowEntry::sellable).toList();
-    return !sellable.isEmpty()
-        && !isOnlyInAv1(sellable.getFirst().film(), sellable)
-        && isOnlyInAv1(film, sellable);
+    return film.codec() == VideoCodec.AV1
+        && !isSoldInH264(film, newestFirst)
+        && isSoldToAll(newestFirst);
   }
 
-  /** Whether an origin's offer would, by becoming the newest version on sale. */
-  public synchronized boolean wouldDisplaceH264(Offer offer) {
-    ShowEntry taken = asTaken(offer);
-    List<ShowEntry> versions = versions(taken.title());
-    FilmCoding film = taken.film();
-    return film != null
-        && taken.sellable()
-        && versions.stream()
-            .noneMatch(it -> it.sellable() && it.published().isAfter(taken.published()))
-        && wouldDisplaceH264(film, versions);
+  public static boolean isSoldInH264(FilmCoding film, List<ShowEntry> versions) {
+    return versions.stream()
+        .anyMatch(it -> it.sellable() && it.isIn(VideoCodec.H264) && it.isOf(film));
   }
 
-  /** Whether an origin's offer would put a film on sale that is not sold in H.264. */
-  public synchronized boolean wouldSellOnlyInAv1(Offer offer) {
-    ShowEntry taken = asTaken(offer);
-    return taken.sellable()
-        && isOnlyInAv1(
-            taken.film(), versions(taken.title()).stream().filter(ShowEntry::sellable).toList());
+  private static boolean isSoldToAll(List<ShowEntry> newestFirst) {
+    return newestFirst.stream()
+        .filter(ShowEntry::sellable)
+        .findFirst()
+        .filter(newest -> !lacksH264(newest, newestFirst))
+        .isPresent();
   }
 
-  private ShowEntry asTaken(Offer offer) {
-    return take(new Offer(keepingItsTwin(offer.copy()), offer.follows()));
+  private static boolean lacksH264(ShowEntry show, List<ShowEntry> versions) {
+    return show.isIn(VideoCodec.AV1) && sameFilm(show, VideoCodec.H264, versions).isEmpty();
   }
 
-  private static boolean isOnlyInAv1(@Nullable FilmCoding film, List<ShowEntry> sellable) {
-    return film != null
-        && film.codec() == VideoCodec.AV1
-        && sellable.stream()
-            .map(ShowEntry::film)
-            .noneMatch(new FilmCoding(film.source(), VideoCodec.H264)::equals);
+  /** Whether a request would be skipped now, since it breaks its {@link Av1Rule}. */
+  public synchronized boolean waitsForH264(Offer offer) {
+    return locksOut(withEveryFilm(take(offer), offer.copy()), offer.copy());
+  }
+
+  /** Whether this copy's commit, which gives {@code next}, would break its {@link Av1Rule}. */
+  private boolean locksOut(ShowEntry next, Copy copy) {
+    List<ShowEntry> versions = versions(next.title());
+    Av1Rule rule = Objects.requireNonNullElse(copy.withoutTwin(), Av1Rule.IF_IT_DISPLACES_NONE);
+    if (rule == Av1Rule.ALWAYS || !next.sellable() || !lacksH264(next, versions)) {
+      return false;
+    }
+    boolean newest =
+        versions.stream()
+            .noneMatch(it -> it.sellable() && it.published().isAfter(next.published()));
+    return (newest && isSoldToAll(versions))
+        || (rule == Av1Rule.NEVER && !listing(next.id()).sellable());
+  }
+
+  /** Every AV1 show that is or was of an H.264 show's film, unpublished or not. */
+  public synchronized List<ShowEntry> twinsOf(ShowEntry show) {
+    return show.isIn(VideoCodec.H264)
+        ? encodingsOf(show, VideoCodec.AV1, versions(show.title())).toList()
+        : List.of();
   }
 
   /** The AV1 show that a ticket for this one also admits to. */
@@ -199,26 +222,36 @@ public final class ShowCatalogue implements ControlPart {
   /** The versions that were encoded from the same film, unpublished or not. */
   public static Stream<ShowEntry> encodingsOf(
       ShowEntry show, VideoCodec codec, List<ShowEntry> versions) {
-    return Optional.ofNullable(show.film()).stream()
-        .map(film -> new FilmCoding(film.source(), codec))
-        .flatMap(wanted -> versions.stream().filter(it -> wanted.equals(it.film())));
-  }
-
-  /** The latest date of any version of the title. */
-  public synchronized Instant newestDate(String title) {
-    return versions(title).stream().map(ShowEntry::published).findFirst().orElse(Instant.EPOCH);
+    List<String> sources = show.sources();
+    return versions.stream()
+        .filter(it -> it.isIn(codec) && !Collections.disjoint(sources, it.sources()));
   }
 
   /** Returns the entries that a command's change concerns, as they are after it. */
-  public synchronized List<ShowEntry> apply(CatalogueChange change) {
+  private synchronized List<ShowEntry> apply(CatalogueChange change) {
     return switch (change) {
-      case Ask ask -> named(ask.show());
-      case Publish publish -> List.of(put(publish(publish)));
+      case CatalogueChange.Ask ask -> named(ask.show());
+      case Sell sell -> List.of(put(sell(sell)));
+      case Requested requested -> {
+        for (Offer offer : requested.offers()) {
+          if (!waitsForH264(offer)) {
+            put(withEveryFilm(take(offer), offer.copy()));
+          }
+        }
+        yield List.of();
+      }
+      case Publish publish -> List.of(put(publish(publish.copy(), publish.inBucket())));
       case Found found -> {
         found.offers().forEach(offer -> put(take(offer)));
         yield List.of();
       }
       case Unpublish unpublish -> unpublish(unpublish);
+      case LostUnpublish(Remnant show, long serial) -> {
+        if (isLost(show) && !wasPublishedSince(show)) {
+          put(withdraw(show.id(), List.of(show), serial));
+        }
+        yield List.of();
+      }
       case Import old -> {
         old.shows().forEach(show -> put(merge(show)));
         yield List.of();
@@ -227,32 +260,73 @@ public final class ShowCatalogue implements ControlPart {
   }
 
   private List<ShowEntry> versions(String title) {
-    return entries.values().stream()
-        .filter(entry -> !title.isEmpty() && entry.title().equals(title))
-        .sorted(ShowEntry.NEWEST_FIRST)
-        .toList();
+    return byTitle.getOrDefault(title, List.of());
   }
 
-  private ShowEntry put(ShowEntry entry) {
+  /** An entry's title changes only from none, or from a remnant's. */
+  private synchronized ShowEntry put(ShowEntry entry) {
+    String before = listing(entry.id()).title();
     entries.put(entry.id(), entry);
+    byTitle.computeIfPresent(
+        before, (_, all) -> all.stream().filter(it -> !it.id().equals(entry.id())).toList());
+    if (!entry.title().isEmpty()) {
+      byTitle.put(
+          entry.title(),
+          Stream.concat(Stream.of(entry), versions(entry.title()).stream())
+              .sorted(ShowEntry.NEWEST_FIRST)
+              .toList());
+    }
     return entry;
   }
 
-  /** If an origin has found the copy first, the publish took effect then, and not again. */
-  private ShowEntry publish(Publish publish) {
-    Copy copy = publish.copy();
+  /**
+   * A copy may have lost its film, or be of a retagged file, and neither may part a show from its
+   * twin. Twins state one film.
+   */
+  private ShowEntry withEveryFilm(ShowEntry next, Copy copy) {
+    ShowEntry before = listing(next.id());
+    FilmCoding film = copy.film() == null ? before.film() : copy.film();
+    if (film == null) {
+      return next;
+    }
+    ShowEntry own =
+        next.ofFilms(
+            film.codec(),
+            Stream.of(before.sources(), List.of(film.source()), copy.otherSources())
+                .flatMap(List::stream)
+                .toList());
+    Stream<String> ofTwin =
+        own.isIn(VideoCodec.AV1)
+            ? sameFilm(own, VideoCodec.H264, versions(own.title())).stream()
+                .map(it -> it.sources().getFirst())
+            : Stream.empty();
+    return own.ofFilms(film.codec(), Stream.concat(ofTwin, own.sources().stream()).toList());
+  }
+
+  private ShowEntry sell(Sell sell) {
+    ShowEntry before = listing(sell.copy().id());
+    ShowEntry next = withEveryFilm(publish(sell.copy(), sell.inBucket()), sell.copy());
+    if (!next.equals(before) && locksOut(next, sell.copy())) {
+      throw new BadInputException(
+          "the AV1 show is stored, and waits for its twin in H.264, which is not on sale. Publish the film without --codec, or give --av1-only");
+    }
+    return next;
+  }
+
+  /** If an origin has taken the copy's request, the publish took effect then, and not again. */
+  private ShowEntry publish(Copy copy, boolean inBucket) {
     ShowEntry entry = listing(copy.id());
     boolean fenced =
-        publish.inBucket()
-            && entries.containsKey(copy.id())
-            && !copy.folder().equals(entry.folder());
+        inBucket && entries.containsKey(copy.id()) && !copy.folder().equals(entry.folder());
     if (fenced
         || entry.withdrawn().contains(copy.date())
         || (entry.sellable() && entry.copies().contains(copy.date()))) {
       return entry;
     }
-    Instant newest = later(copy.date(), newestDate(copy.title()).plusNanos(1));
-    return sell(entry, copy, newest, nextSerial(entry), copy.folder());
+    Instant last =
+        versions(copy.title()).stream().map(ShowEntry::published).findFirst().orElse(Instant.EPOCH);
+    return sold(
+        entry, copy, later(copy.date(), last.plusNanos(1)), nextSerial(entry), copy.folder());
   }
 
   /**
@@ -268,13 +342,13 @@ public final class ShowCatalogue implements ControlPart {
     Instant published = later(entry.published(), copy.date());
     if (!entry.unpublished()) {
       String folder = entries.containsKey(copy.id()) ? entry.folder() : copy.folder();
-      return sell(entry, copy, published, entry.serial(), folder);
+      return sold(entry, copy, published, entry.serial(), folder);
     }
     Instant unpublishedThen =
         Instant.ofEpochMilli(entry.serial() < OLD_SERIALS_END ? entry.serial() : 0);
     if (offer.follows() == entry.serial()
         && copy.date().isAfter(later(entry.published(), unpublishedThen))) {
-      return sell(entry, copy, published, nextSerial(entry), copy.folder());
+      return sold(entry, copy, published, nextSerial(entry), copy.folder());
     }
     return new ShowEntry(
         entry.id(),
@@ -288,10 +362,11 @@ public final class ShowCatalogue implements ControlPart {
         union(entry.copies(), List.of(copy.date())),
         entry.withdrawn(),
         entry.withdrawnStamps(),
-        copy.film());
+        copy.film(),
+        entry.otherSources());
   }
 
-  private static ShowEntry sell(
+  private static ShowEntry sold(
       ShowEntry entry, Copy copy, Instant published, long serial, String folder) {
     return new ShowEntry(
         entry.id(),
@@ -305,16 +380,27 @@ public final class ShowCatalogue implements ControlPart {
         union(entry.copies(), List.of(copy.date())),
         entry.withdrawn(),
         entry.withdrawnStamps(),
-        copy.film());
+        copy.film(),
+        entry.otherSources());
   }
 
   private List<ShowEntry> unpublish(Unpublish unpublish) {
     List<Remnant> all = new ArrayList<>(unpublish.remnants());
     named(unpublish.show()).forEach(e -> all.add(new Remnant(e.id(), e.title(), List.of())));
-    return all.stream().map(Remnant::id).distinct().map(id -> put(withdraw(id, all))).toList();
+    return all.stream().map(Remnant::id).distinct().map(id -> put(withdraw(id, all, 0))).toList();
   }
 
-  private ShowEntry withdraw(String id, List<Remnant> remnants) {
+  private boolean isLost(Remnant unpublishing) {
+    ShowEntry entry = listing(unpublishing.id());
+    return entry.serial() == 0 || !entry.withdrawn().containsAll(unpublishing.dates());
+  }
+
+  private boolean wasPublishedSince(Remnant unpublishing) {
+    ShowEntry entry = listing(unpublishing.id());
+    return !unpublishing.dates().containsAll(entry.copies());
+  }
+
+  private ShowEntry withdraw(String id, List<Remnant> remnants, long leastSerial) {
     ShowEntry entry = listing(id);
     String title = entry.title();
     List<Instant> withdrawn = union(entry.withdrawn(), entry.copies());
@@ -324,7 +410,7 @@ public final class ShowCatalogue implements ControlPart {
         withdrawn = union(withdrawn, remnant.dates());
       }
     }
-    long serial = nextSerial(entry);
+    long serial = Math.max(leastSerial, nextSerial(entry));
     return new ShowEntry(
         id,
         title,
@@ -337,7 +423,8 @@ public final class ShowCatalogue implements ControlPart {
         List.of(),
         withdrawn,
         entry.withdrawnStamps(),
-        entry.film());
+        entry.film(),
+        entry.otherSources());
   }
 
   /** The higher serial wins, as it did then, and so any that the log has given. */
@@ -359,7 +446,8 @@ public final class ShowCatalogue implements ControlPart {
         entry.copies(),
         entry.withdrawn(),
         union(entry.withdrawnStamps(), old.stamps()),
-        entry.film());
+        entry.film(),
+        entry.otherSources());
   }
 
   /** A bucket may be older than this log, and so have a prefix that is ahead of the serial. */

@@ -2,16 +2,19 @@ package com.lumendome.node.catalogue;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange.Copy;
-import com.lumendome.node.catalogue.CatalogueChange.Found;
 import com.lumendome.node.catalogue.CatalogueChange.Offer;
 import com.lumendome.node.catalogue.CatalogueChange.OldListing;
-import com.lumendome.node.catalogue.CatalogueChange.Publish;
 import com.lumendome.node.catalogue.CatalogueChange.Remnant;
+import com.lumendome.node.catalogue.CatalogueChange.Requested;
+import com.lumendome.node.catalogue.CatalogueChange.Sell;
 import com.lumendome.node.catalogue.CatalogueChange.Unpublish;
+import com.lumendome.node.control.DenialHolder;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.Json;
 import java.io.ByteArrayInputStream;
@@ -29,12 +32,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShowCatalogueTest {
   private static final String FIRST = Digest.of("first".getBytes(UTF_8)).toString();
   private static final String SECOND = Digest.of("second".getBytes(UTF_8)).toString();
 
-  private ShowCatalogue catalogue = new ShowCatalogue();
+  private ShowCatalogue catalogue = new ShowCatalogue(new MemoryLog());
 
   @Test
   void aPublishIsTheNewestWhateverItsDateAndAFoundCopyGoesByItsDate() {
@@ -94,18 +99,18 @@ class ShowCatalogueTest {
   void anUploadThatAnUnpublishingNamedOrOvertookIsRefused() {
     apply(new Unpublish("encore", List.of(new Remnant(FIRST, "encore", List.of(at(1))))));
     publish(FIRST, 1);
-    apply(new Publish(copy(FIRST, 2, FIRST), true));
+    apply(new Sell(copy(FIRST, 2, FIRST), true));
     assertThat(sold()).isEmpty();
 
-    apply(new Publish(copy(FIRST, 2, catalogue.listing(FIRST).folder()), true));
+    apply(new Sell(copy(FIRST, 2, catalogue.listing(FIRST).folder()), true));
     assertThat(sold()).isEqualTo(FIRST);
   }
 
   @Test
   void aPrefixFromAnEarlierLogIsNotOpenedAgain() {
     String taken = unpublish(FIRST).getFirst().folder();
-    catalogue = new ShowCatalogue();
-    apply(new Found(List.of(new Offer(copy(FIRST, 1, taken), 0))));
+    catalogue = new ShowCatalogue(new MemoryLog());
+    apply(new Requested(List.of(new Offer(copy(FIRST, 1, taken), 0))));
 
     assertThat(unpublish(FIRST).getFirst().folder()).isNotEqualTo(taken);
   }
@@ -129,7 +134,7 @@ class ShowCatalogueTest {
     }
     Set<ShowEntry> outcomes = new HashSet<>();
     for (int seed = 0; seed < 50; seed++) {
-      catalogue = new ShowCatalogue();
+      catalogue = new ShowCatalogue(new MemoryLog());
       Collections.shuffle(imports, new Random(seed));
       imports.forEach(this::apply);
       outcomes.add(catalogue.listing(FIRST));
@@ -146,7 +151,7 @@ class ShowCatalogueTest {
   @Test
   void noShowIsEverSoldFromAPrefixThatADeleteWasAimedAt() throws IOException {
     for (int seed = 0; seed < 200; seed++) {
-      catalogue = new ShowCatalogue();
+      catalogue = new ShowCatalogue(new MemoryLog());
       Random random = new Random(seed);
       List<String> everOpen = new ArrayList<>(List.of(FIRST));
       Set<String> doomed = new HashSet<>();
@@ -161,8 +166,8 @@ class ShowCatalogueTest {
             doomed.add(before.folder());
             everOpen.add(unpublish(FIRST).getFirst().folder());
           }
-          case 1, 2 -> apply(new Publish(copy, true));
-          case 3 -> apply(new Found(List.of(new Offer(copy, follows))));
+          case 1, 2 -> apply(new Sell(copy, true));
+          case 3 -> apply(new Requested(List.of(new Offer(copy, follows))));
           default -> restoreFromSnapshot();
         }
         ShowEntry after = catalogue.listing(FIRST);
@@ -188,15 +193,117 @@ class ShowCatalogueTest {
     assertThat(catalogue.onSale(SECOND).map(ShowEntry::id)).contains(FIRST);
 
     String recut = "c".repeat(64);
-    publishFilm(recut, 4, "recut", VideoCodec.AV1);
+    assertThatThrownBy(() -> publishFilm(recut, 4, "recut", VideoCodec.AV1))
+        .hasMessageContaining("--av1-only");
+    apply(
+        new Sell(
+            new Copy(
+                recut,
+                "encore",
+                60,
+                1,
+                at(4),
+                recut,
+                new FilmCoding("recut", VideoCodec.AV1),
+                Av1Rule.ALWAYS,
+                List.of()),
+            false));
     assertThat(sold()).as("nobody gets the earlier cut").isEqualTo(recut);
     unpublish(SECOND);
     assertThat(catalogue.twinOf(catalogue.listing(FIRST))).isEmpty();
   }
 
+  @Test
+  void aShowStaysTheTwinOfEveryFilmThatHasGivenIt() throws IOException {
+    publishFilm(FIRST, 1, "cut", VideoCodec.H264);
+    publishFilm(SECOND, 2, "cut", VideoCodec.AV1);
+    unpublish("encore");
+
+    publishFilm(FIRST, 3, "retagged", VideoCodec.H264);
+    publish(FIRST, 4);
+    String third = "c".repeat(64);
+    publishFilm(third, 5, "retagged", VideoCodec.AV1);
+    restoreFromSnapshot();
+
+    assertThat(catalogue.twinsOf(catalogue.listing(FIRST)))
+        .map(ShowEntry::id)
+        .containsExactly(third, SECOND);
+    assertThat(sold()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void theLastReleasesChangesDoWhatTheyDidAndNewOnesWaitForTheGate() {
+    catalogue = new ShowCatalogue(new MemoryLog().beforeGate());
+    FilmCoding av1 = new FilmCoding("recut", VideoCodec.AV1);
+    apply(
+        new CatalogueChange.Publish(
+            new Copy(FIRST, "encore", 60, 1, at(1), FIRST, new FilmCoding("cut", VideoCodec.H264)),
+            false));
+    apply(
+        new CatalogueChange.Found(
+            List.of(new Offer(new Copy(SECOND, "encore", 60, 1, at(2), SECOND, av1), 0))));
+
+    assertThatThrownBy(() -> publish(FIRST, 3)).hasMessageContaining("upgrade finish");
+    assertThat(sold()).isEqualTo(SECOND);
+    assertThat(Json.write(catalogue.all())).asString(UTF_8).doesNotContain("other_sources");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostUnpublishingIsHandedBackUnlessTheShowWasPublishedSince(boolean isKnown) {
+    MemoryLog log = new MemoryLog();
+    CatalogueClient present = new CatalogueClient(log);
+    publish(FIRST, 1);
+    publish(SECOND, 2);
+    if (isKnown) {
+      present.commit(new Sell(copy(FIRST, 1, FIRST), false));
+    }
+    unpublish("encore");
+    List<DenialHolder.Lost> early = catalogue.missingFrom(log, 0);
+    present.commit(new Sell(copy(SECOND, 3, SECOND), false));
+
+    for (int node = 0; node < 2; node++) {
+      early.forEach(
+          it ->
+              log.propose(ShowCatalogue.KIND, ((DenialHolder.Repeat) it).change())
+                  .join()
+                  .orThrow());
+    }
+
+    assertThat(present.named(FIRST))
+        .singleElement()
+        .matches(it -> it.unpublished() && it.serial() == catalogue.listing(FIRST).serial());
+    assertThat(present.named(SECOND)).allMatch(ShowEntry::sellable);
+    assertThat(catalogue.missingFrom(log, 0))
+        .singleElement()
+        .asString()
+        .contains("lumen unpublish FILE " + SECOND);
+
+    present.commit(new Sell(copy(FIRST, 4, FIRST), false));
+    early.forEach(
+        it ->
+            log.propose(ShowCatalogue.KIND, ((DenialHolder.Repeat) it).change()).join().orThrow());
+    assertThat(present.named(FIRST)).allMatch(ShowEntry::sellable);
+  }
+
+  @Test
+  void aLostPublishIsNamedUnlessItWasUnpublishedSince() {
+    MemoryLog log = new MemoryLog();
+    publish(FIRST, 1);
+    assertThat(catalogue.missingFrom(log, 0))
+        .singleElement()
+        .asString()
+        .contains(FIRST + " --keep");
+
+    new CatalogueClient(log)
+        .commit(new Unpublish(FIRST, List.of(new Remnant(FIRST, "encore", List.of(at(1))))));
+
+    assertThat(catalogue.missingFrom(log, 0)).isEmpty();
+  }
+
   private void publishFilm(String id, int dateS, String source, VideoCodec codec) {
     apply(
-        new Publish(
+        new Sell(
             new Copy(id, "encore", 60, 1, at(dateS), id, new FilmCoding(source, codec)), false));
   }
 
@@ -211,14 +318,15 @@ class ShowCatalogueTest {
             Instant.MAX,
             FIRST + "." + (1L << 51),
             null);
-    Found found = new Found(Collections.nCopies(CatalogueChange.BATCH, new Offer(copy, 1L << 51)));
+    Requested found =
+        new Requested(Collections.nCopies(CatalogueChange.BATCH, new Offer(copy, 1L << 51)));
     assertThat(Json.write(found).length).isLessThan(Proposer.MAX_CHANGE_BYTES);
   }
 
   private void restoreFromSnapshot() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     catalogue.save(new DataOutputStream(bytes));
-    ShowCatalogue restored = new ShowCatalogue();
+    ShowCatalogue restored = new ShowCatalogue(new MemoryLog());
     restored.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     assertThat(restored.all()).isEqualTo(catalogue.all());
     catalogue = restored;
@@ -229,11 +337,11 @@ class ShowCatalogueTest {
   }
 
   private void publish(String id, int dateS) {
-    apply(new Publish(copy(id, dateS, id), false));
+    apply(new Sell(copy(id, dateS, id), false));
   }
 
   private void find(String id, int dateS, long follows) {
-    apply(new Found(List.of(new Offer(copy(id, dateS, id), follows))));
+    apply(new Requested(List.of(new Offer(copy(id, dateS, id), follows))));
   }
 
   private List<ShowEntry> unpublish(String show) {
