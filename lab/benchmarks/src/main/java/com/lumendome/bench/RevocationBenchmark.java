@@ -1,5 +1,6 @@
 package com.lumendome.bench;
 
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.tickets.AccessChange.Revocation;
 import com.lumendome.node.tickets.AccessState;
@@ -29,7 +30,7 @@ public class RevocationBenchmark {
   @Param({"1000", "1000000"})
   public int held;
 
-  private final AccessState state = new AccessState();
+  private final AccessState state = new AccessState(new MemoryLog());
   private long index;
 
   @Setup

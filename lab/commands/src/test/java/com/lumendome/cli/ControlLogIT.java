@@ -1,5 +1,6 @@
 package com.lumendome.cli;
 
+import com.lumendome.node.files.RestartWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -12,16 +13,12 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.control.Outcome;
-import com.lumendome.node.control.history.DiskTrust;
-import com.lumendome.node.control.history.LogFile;
-import com.lumendome.node.files.Boot;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
-import com.lumendome.node.tickets.OriginReleases;
 import com.lumendome.node.tickets.RevocationKey;
 import java.io.IOException;
 import java.net.ServerSocket;
@@ -82,7 +79,7 @@ class ControlLogIT {
 
     start("registrar1", "registrar3");
     awaitStatus(
-        "(?s)registrar1 [^\n]*NOT READY[^\n]*waits for registrar2\\b(?! and).*log has no leader");
+        "(?s)registrar1 [^\n]*NOT READY[^\n]*waits for registrar2\\. To.*log has no leader");
     assertThat(propose("cat")).isInstanceOf(Outcome.NotCommitted.class);
 
     start("registrar2");
@@ -96,8 +93,9 @@ class ControlLogIT {
     kill("registrar1", "registrar2");
     FileUtils.deleteDirectory(cluster.dataFolder("registrar1").toFile());
     FileUtils.deleteDirectory(cluster.dataFolder("registrar2").toFile());
+    FileUtils.touch(cluster.dataFolder("s2").resolve("control/log").toFile());
     start("registrar1", "registrar2", "registrar3");
-    awaitStatus("(?s)(registrar[123] +registrar [^\n]*lumen control rebuild.*){3}");
+    awaitStatus("(?s)(registrar[123] +registrar [^\n]*for s2[^\n]*lumen control rebuild.*){3}");
 
     assertThat(lumen("control", "rebuild", "cluster.yaml").exitsWith(3)).contains("--skip-silent");
     assertThat(lumen("control", "rebuild", "cluster.yaml", "--skip-silent").exitsWith(0))
@@ -112,9 +110,6 @@ class ControlLogIT {
     awaitStatus("registrar2 +registrar +ready");
     Path file = cluster.dataFolder("registrar2").resolve("control");
     Files.createFile(file.resolveSibling("access.json.merged"));
-    await()
-        .atMost(PATIENCE)
-        .until(() -> new LogFile(file, "registrar2", Boot.id()).load().trust() == DiskTrust.OWN);
 
     kill("registrar2");
     start("registrar2");
@@ -135,12 +130,34 @@ class ControlLogIT {
     awaitStatus("(?s)(registrar[123] +registrar +ready.*){3}");
     kill("registrar1", "registrar2", "registrar3");
     for (String id : registrars.keySet()) {
-      // This ends the era of its seal, as a reboot does.
-      Files.createFile(cluster.dataFolder(id).resolve("restored"));
+      reboot(id);
     }
     start("registrar1", "registrar2", "registrar3");
     assertThatAnOriginKeepsItsKeys();
-    await().atMost(PATIENCE).until(() -> OriginReleases.noteUpgrade(log, "origin2").isEmpty());
+  }
+
+  @Test
+  void afterAPowerCutTwoMembersCarryOutTheCommandThatStatusNames() throws Exception {
+    start("registrar3");
+    awaitStatus("(?s)(registrar[123] +registrar +ready.*){3}");
+    kill("registrar1", "registrar2", "registrar3");
+    for (String id : registrars.keySet()) {
+      reboot(id);
+    }
+    start("registrar2", "registrar3");
+    awaitStatus("waits for registrar1\\. [^\n]*'lumen control rebuild --skip-silent'");
+
+    lumen("control", "rebuild", "cluster.yaml", "--skip-silent").exitsWith(0);
+    revoke("bob");
+    start("registrar1");
+    awaitStatus("(?s)(registrar[123] +registrar +ready.*){3}");
+    assertThat(log.part(AccessState.KIND).revocations()).isEqualTo(2);
+    assertThat(lumen("control", "lost", "cluster.yaml").exitsWith(0)).contains("No lost change");
+  }
+
+  /** For a member that is stopped. */
+  private void reboot(String id) throws IOException {
+    new RestartWitness(cluster.dataFolder(id).resolve("control")).forget();
   }
 
   private void assertThatAnOriginKeepsItsKeys() throws IOException {
@@ -154,7 +171,7 @@ class ControlLogIT {
           .atMost(PATIENCE)
           .until(
               new AccessClient(cluster, operator)::survey,
-              it -> Math.min(it.lastExpiryS(key), it.lastExpiryS(waiting)) >= aYearOnS);
+              it -> Math.min(it.keptUntilS(key), it.keptUntilS(waiting)) >= aYearOnS);
       assertThat(new AccessClient(cluster, operator).survey().signing())
           .containsEntry("origin2", key);
     }

@@ -1,5 +1,6 @@
 package com.lumendome.origin;
 
+import com.lumendome.node.tickets.Precedence;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -18,8 +19,6 @@ import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
-import com.lumendome.node.tickets.RetiredKeys;
-import com.lumendome.node.tickets.SaleEpochs;
 import com.lumendome.node.tickets.SaleOrder;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -136,9 +135,9 @@ public final class TicketOffice {
   }
 
   private Optional<String> faultOf(String keyId) {
-    return RetiredKeys.include(access.state(), keyId)
+    return access.state().keys().isRetired(keyId)
         ? Optional.of(
-            "other nodes have retired the key "
+            "the cluster has retired the key "
                 + keyId
                 + ". Copy the present keys here, or run 'lumen keys rotate-tickets --after-s 0'")
         : Optional.empty();
@@ -253,9 +252,10 @@ public final class TicketOffice {
                       cluster,
                       null,
                       List.of(),
-                      extras);
+                      extras,
+                      null);
               return new Sold(
-                  signer.issuer().sign(SaleEpochs.name(ticket, access.log())),
+                  signer.issuer().sign(Precedence.name(ticket, access.log())),
                   door.sitesFor(places.get(i), showId, opens.isAfter(now)));
             });
     issued.increment(sold.size());

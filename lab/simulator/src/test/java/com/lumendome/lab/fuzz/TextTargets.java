@@ -164,7 +164,7 @@ final class TextTargets {
         new Target(
             "access-change",
             changes.stream().map(Json::write).toList(),
-            input -> new AccessState().apply(1, input)),
+            input -> new AccessState(new MemoryLog()).apply(1, input)),
         new Target("ticket", utf8(jwt), input -> check.accept(new String(input, UTF_8))),
         new Target(
             "ticket-header",

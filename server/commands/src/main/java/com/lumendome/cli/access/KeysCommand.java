@@ -1,5 +1,9 @@
 package com.lumendome.cli.access;
 
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.node.tickets.AccessChange.KeysRetired;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.ControlClient;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.media.BadInputException;
@@ -104,7 +108,7 @@ public final class KeysCommand {
   @Command(
       name = "retire-tickets",
       description = "Retires the ticket keys that no longer sign, once their tickets have expired.")
-  void retireTickets(
+  int retireTickets(
       @Mixin ClusterArgument clusterFile,
       @Option(
               names = "--idle-s",
@@ -119,8 +123,7 @@ public final class KeysCommand {
     PrintWriter out = spec.commandLine().getOut();
     if (idle.isZero()) {
       out.println("Retired ticket keys: " + list(ticketKeys(cluster).dropIdle()));
-      sayWhatIsLeft(cluster);
-      return;
+      return commitRetirements(cluster);
     }
     map.orRefuse("nothing was retired");
     AccessClient.Survey survey;
@@ -138,7 +141,30 @@ public final class KeysCommand {
     for (String key : done.keptForTickets()) {
       out.println("Kept " + key + ": " + whyKept(key, survey) + ".");
     }
+    return commitRetirements(cluster);
+  }
+
+  /** The files act at once, and the log also at nodes that miss them, or lose them in a restore. */
+  private int commitRetirements(ClusterFile cluster) throws IOException {
     sayWhatIsLeft(cluster);
+    TicketKeys keys = ticketKeys(cluster);
+    try (ControlClient log = new ControlClient(cluster)) {
+      for (KeysRetired change :
+          List.of(new KeysRetired(keys.dropped(), true), new KeysRetired(keys.retired(), false))) {
+        if (!change.ids().isEmpty()) {
+          log.requirePastGate("that");
+          change.proposeTo(log).join().orThrow();
+        }
+      }
+    } catch (LogUnavailableException e) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "lumen: the key files are changed, but the control log may not have the retirement: %s. Run this again, or a node with older files takes those keys' tickets"
+                  .formatted(e.getMessage()));
+      return ExitStatus.FAILED;
+    }
+    return ExitStatus.OK;
   }
 
   private static String whyKept(String key, AccessClient.Survey survey) {
@@ -153,7 +179,7 @@ public final class KeysCommand {
     String ifLost =
         survey.isKeptForLostSales(key) ? ", if a restore has lost the record of a sale" : "";
     return survey.mayHaveTickets(key)
-        ? "its tickets last until " + Instant.ofEpochSecond(survey.lastExpiryS(key)) + ifLost
+        ? "its tickets last until " + Instant.ofEpochSecond(survey.keptUntilS(key)) + ifLost
         : "version 0.2 may have sold tickets with it, which last up to 7 days";
   }
 

@@ -1,5 +1,12 @@
 package com.lumendome.cli.cluster;
 
+import com.lumendome.cli.common.AccessReport;
+import com.lumendome.node.ops.NodePoll;
+import com.lumendome.node.control.LostChanges;
+import com.lumendome.node.config.Member;
+import java.io.PrintWriter;
+import java.util.Comparator;
+import java.util.List;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.config.ClusterFile;
@@ -7,7 +14,6 @@ import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,14 +25,14 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "control",
     description = "Repairs the control log, which orders revocations and the catalogue.",
-    subcommands = ControlCommand.Rebuild.class)
+    subcommands = {ControlCommand.Rebuild.class, ControlCommand.Lost.class})
 public final class ControlCommand {
   private ControlCommand() {}
 
   @Command(
       name = "rebuild",
       description =
-          "Begins the log anew from the latest copy that any node has, after two registrars have lost their disks.")
+          "Starts the log from the latest copy that any node has, when 'lumen status' asks for that.")
   static final class Rebuild implements Callable<Integer> {
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
@@ -36,13 +42,13 @@ public final class ControlCommand {
         names = "--from",
         paramLabel = "NODE",
         description =
-            "Take this node's copy, or the longest that continues it, even if the log works. Changes that it lacks are lost.")
+            "Take this node's copy, or the longest that continues it, even if the log works. The revocations and deletes of other copies are merged into it.")
     private @Nullable String from;
 
     @Option(
         names = "--skip-silent",
         description =
-            "Go on without origins and sites that do not answer. Changes that only they have are lost.")
+            "Go on without the nodes that do not answer; two registrars must. A revocation or delete that only they have is out of force until they return.")
     private boolean skipSilent;
 
     @Spec private CommandSpec spec;
@@ -51,8 +57,7 @@ public final class ControlCommand {
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.read();
       String source = from == null ? null : cluster.member(from).id();
-      // The one that rebuilds unasked, so that two rebuilds do not halt each other.
-      String member = Collections.min(cluster.registrarIds().getFirst());
+      String member = firstThatAnswers(cluster);
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT);
           ControlClient log = new ControlClient(cluster)) {
         spec.commandLine()
@@ -62,6 +67,50 @@ public final class ControlCommand {
         spec.commandLine()
             .getOut()
             .println("The log works, at index " + log.readIndex().join() + ".");
+      }
+      return ExitStatus.OK;
+    }
+
+    /** The one that rebuilds unasked, so that two rebuilds do not halt each other. */
+    private static String firstThatAnswers(ClusterFile cluster) {
+      List<Member> members = cluster.registrarGroups().getFirst();
+      try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
+        return NodePoll.ask(members, id -> ControlClient.standing(client, id)).stream()
+            .min(
+                Comparator.comparing((NodePoll.Answer<?> answer) -> answer.value() == null)
+                    .thenComparing(answer -> answer.node().id()))
+            .orElseThrow()
+            .node()
+            .id();
+      }
+    }
+  }
+
+  @Command(
+      name = "lost",
+      description = "Lists the changes that a restore has lost, and that only you may repeat.")
+  static final class Lost implements Callable<Integer> {
+    @Mixin private ClusterArgument clusterFile;
+
+    @Option(names = "--dismiss", description = "Take them off the list, which ends the warning.")
+    private boolean dismiss;
+
+    @Spec private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+      PrintWriter out = spec.commandLine().getOut();
+      try (ControlClient log = new ControlClient(clusterFile.read())) {
+        List<String> lost = log.view(LostChanges.KIND).part(LostChanges.KIND).all();
+        lost.forEach(out::println);
+        if (lost.isEmpty()) {
+          out.println("No lost change waits for your word.");
+        } else if (dismiss) {
+          lost.forEach(text -> LostChanges.dismiss(log, text).join().orThrow());
+          out.println("Dismissed: " + lost.size() + ".");
+        } else {
+          out.println("Repeat those that you still want, and then run this with --dismiss.");
+        }
       }
       return ExitStatus.OK;
     }

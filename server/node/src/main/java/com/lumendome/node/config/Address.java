@@ -1,5 +1,7 @@
 package com.lumendome.node.config;
 
+import java.net.SocketException;
+import java.net.NetworkInterface;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -69,6 +71,16 @@ public record Address(String host, int port) {
   public boolean isLoopback() {
     return host.equalsIgnoreCase("localhost")
         || literal().filter(InetAddress::isLoopbackAddress).isPresent();
+  }
+
+  /** Whether it is a loopback address, or spells out one of this machine's. */
+  public boolean isOnThisMachine() {
+    try {
+      return isLoopback()
+          || (literal().isPresent() && NetworkInterface.getByInetAddress(literal().get()) != null);
+    } catch (SocketException e) {
+      return false;
+    }
   }
 
   /** Blocks if the host is a name that must be looked up. */

@@ -33,23 +33,12 @@ public interface ControlLog extends ControlView, Proposer {
   /** Completes once this copy has reached the index, or fails like {@link #read}. */
   CompletableFuture<Long> await(long index);
 
-  /**
-   * Whether this member started while no member ran the log. It cannot tell that from a restore of
-   * all their disks from images, which loses the last changes.
-   */
+  /** Whether this member started while no member ran the log. */
   default boolean startedCold() {
     return false;
   }
 
-  /** Whether it also found fewer than two members that could tell their disks from images. */
-  default boolean startedUnsure() {
-    return false;
-  }
 
-  /** Where this follower's copy ended at its start, if release 0.6.0 had written it, or else 0. */
-  default long indexLeftByEarlierRelease() {
-    return 0;
-  }
 
   /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
   void onChange(Runnable listener);

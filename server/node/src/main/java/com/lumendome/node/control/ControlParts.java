@@ -13,6 +13,6 @@ public final class ControlParts {
 
   public static List<PartKind<?>> all() {
     return List.of(
-        AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND, MapState.KIND);
+        AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND, MapState.KIND, LostChanges.KIND);
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
@@ -12,13 +13,11 @@ import com.lumendome.node.control.replica.LogFollower;
 import com.lumendome.node.control.replica.LogMember;
 import com.lumendome.node.control.replica.LogReplica;
 import com.lumendome.node.control.wire.LogCall;
-import com.lumendome.node.files.Boot;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.keys.FirstRegistrars;
-import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.map.MapFounder;
 import com.lumendome.node.map.MapState;
@@ -53,7 +52,6 @@ public final class ControlServer extends ThreadHost {
 
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
   private final Node node;
-  private boolean sawCommit;
   private volatile @Nullable ControlView copy;
 
   private ControlServer(Node node) {
@@ -114,7 +112,7 @@ public final class ControlServer extends ThreadHost {
   }
 
   private static LogFile open(Node node, String groupChange) {
-    LogFile file = node.own(new LogFile(folderOf(node), node.id() + groupChange, Boot.id()));
+    LogFile file = node.own(new LogFile(folderOf(node), node.id() + groupChange));
     if (!file.lock()) {
       throw new IllegalStateException(
           node.id() + " is already running, and holds " + folderOf(node));
@@ -123,8 +121,8 @@ public final class ControlServer extends ThreadHost {
   }
 
   private List<String> relays() {
-    List<String> relays = new ArrayList<>(origins());
-    if (sites().contains(node.id())) {
+    List<String> relays = new ArrayList<>(node.cluster().origins().stream().map(Member::id).toList());
+    if (node.cluster().sites().stream().anyMatch(site -> site.id().equals(node.id()))) {
       relays.addAll(node.cluster().site(node.id()).neighbors());
     }
     relays.remove(node.id());
@@ -140,40 +138,31 @@ public final class ControlServer extends ThreadHost {
             replica.health(),
             () -> submit(() -> CompletableFuture.completedFuture(replica.health())),
             () -> offload(probe));
-    replica.onChange(() -> noteCommit(replica));
     MapFeed.followLog(node, replica);
     if (replica instanceof LogMember) {
       MapFounder.start(node, replica);
       node.warnWhile(() -> replica.part(FormatGate.KIND).reminder());
+      node.warnWhile(() -> replica.part(LostChanges.KIND).warning());
     }
-    after(0, () -> noteCommit(replica));
     after(0, replica::start);
     node.own(watch).start();
     return replica;
   }
 
-  private void noteCommit(ControlLog log) {
-    if (!sawCommit && !log.clusterId().isEmpty()) {
-      sawCommit = true;
-      NewClusterMark.remove(node.cluster().settings().keys());
-    }
-  }
 
   @Override
   CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
     return node.client().post(to, path, body, timeoutMs);
   }
 
-  @Override
-  public boolean isProvablyNew() {
-    return super.isProvablyNew() && noFollowerHasACopy(node.cluster());
-  }
 
-  /** Nodes that ran with read-only keys have left the mark of a new cluster there. */
-  private static boolean noFollowerHasACopy(ClusterFile cluster) {
-    return cluster.members().stream()
-        .filter(member -> member.role().servesShows())
-        .allMatch(follower -> Files.notExists(LogFile.fileIn(folderOf(cluster, follower))));
+  /** See {@link LogHost#isBlank}. Only the address's text counts, since a look-up could hang. */
+  public static boolean isBlank(ClusterFile cluster, String id) {
+    return cluster
+        .find(id)
+        .filter(node -> node.address().isOnThisMachine())
+        .filter(node -> Files.notExists(LogFile.fileIn(folderOf(cluster, node))))
+        .isPresent();
   }
 
   @Override

@@ -5,7 +5,7 @@ public interface ControlView {
   /** Ask each time: a snapshot replaces the object. It holds every change up to {@link #index}. */
   <P extends ControlPart> P part(PartKind<P> kind);
 
-  /** Of the last change in this copy. It never falls. */
+  /** Of the last change in this copy. It falls only when a restore has lost what the copy had. */
   long index();
 
   /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
@@ -14,6 +14,11 @@ public interface ControlView {
   /** False while the state is in the format that release 0.6.1 reads. See {@link FormatGate}. */
   default boolean isPastGate() {
     return part(FormatGate.KIND).isPassed();
+  }
+
+  /** Whether the entry at this index, which this copy has, is in the format of release 0.6.1. */
+  default boolean isBeforeGate(long index) {
+    return !isPastGate() || index < part(FormatGate.KIND).passedAt();
   }
 
   /**

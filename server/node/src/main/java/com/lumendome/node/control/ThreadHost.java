@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.config.Role;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
@@ -8,7 +9,6 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.FirstRegistrars;
-import com.lumendome.node.keys.NewClusterMark;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
@@ -107,19 +107,18 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
   }
 
   @Override
-  public boolean isProvablyNew() {
-    return NewClusterMark.isIn(cluster.get().settings().keys());
+  public boolean isBlank(String node) {
+    return ControlServer.isBlank(cluster.get(), node);
   }
 
   @Override
-  public List<String> origins() {
-    return cluster.get().origins().stream().map(Member::id).toList();
+  public List<String> followers() {
+    return cluster.get().members().stream()
+        .filter(node -> node.role() != Role.REGISTRAR)
+        .map(Member::id)
+        .toList();
   }
 
-  @Override
-  public List<String> sites() {
-    return cluster.get().sites().stream().map(site -> site.id()).toList();
-  }
 
   /** Lets a write finish, so that the folder is at rest afterwards. */
   @Override

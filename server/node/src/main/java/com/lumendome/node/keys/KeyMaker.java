@@ -117,10 +117,6 @@ public final class KeyMaker {
    * left there are deleted, and returned. Files that are no keys stay.
    */
   public List<Path> export(List<Member> members, Path target) throws IOException {
-    if (members.stream().anyMatch(member -> !member.address().isLoopback())) {
-      // Such a node may come to hold a log that cannot be seen from here.
-      NewClusterMark.remove(keys.folder());
-    }
     FirstRegistrars.recallChange(cluster);
     return new KeyExport(keys, target).write(members);
   }
@@ -146,7 +142,6 @@ public final class KeyMaker {
     try {
       if (Files.notExists(authorityKey)) {
         writePrivate(Keys.AUTHORITY_KEY, Certificates.authority(clock.instant()));
-        NewClusterMark.make(keys.folder());
       }
       if (Files.notExists(signing)) {
         new TicketKeys(keys, clock).create();

@@ -1,5 +1,9 @@
 package com.lumendome.node.keys;
 
+import com.nimbusds.jose.util.Base64URL;
+import java.util.stream.Stream;
+import java.nio.LongBuffer;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -16,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * expires}, and go on until {@link #ends}.
  *
  * @param issuer the origin on whose wall clock these times are; empty if the ticket does not say
- * @param viewerSerial a revocation ends the ticket only if its own serial is higher
+ * @param viewerSerial how far the control log had come at the sale
  * @param showSerial of the show's latest return after an unpublishing, or 0
  * @param lookalikesCount it is from before revocations told names of one normal form apart, so that
  *     of the normal form ends it too
  * @param cluster whose control log gave the serials; empty in a ticket of an earlier release
- * @param epochs of that log at {@code viewerSerial}, and some earlier ones; none in one of 0.6.0
+ * @param epochs what a ticket of release 0.6.1 has in place of {@code follows}
+ * @param follows null in a ticket of that release or an earlier one
  */
 public record Ticket(
     String viewer,
@@ -36,7 +41,36 @@ public record Ticket(
     String cluster,
     @Nullable OldSale oldSale,
     List<Long> epochs,
-    Extras extras) {
+    Extras extras,
+    @Nullable Follows follows) {
+
+  /**
+   * What came before the sale. Any other revocation of the viewer ends the ticket.
+   *
+   * @param ids of the viewer's last revocations, and of the scheduling of its showing
+   * @param floor the serial up to which revocations had been dropped, in that epoch; or 0
+   */
+  public record Follows(List<Long> ids, long floorEpoch, long floor) {
+    public Follows {
+      ids = List.copyOf(ids);
+    }
+
+    /** The floor, its epoch and the ids as 64-bit words in Base64url; empty if there are none. */
+    String text() {
+      ByteBuffer words = ByteBuffer.allocate(Long.BYTES * (2 + ids.size()));
+      words.putLong(floor).putLong(floorEpoch);
+      ids.forEach(words::putLong);
+      return floor == 0 && ids.isEmpty() ? "" : Base64URL.encode(words.array()).toString();
+    }
+
+    static Follows parse(String text) {
+      LongBuffer words = ByteBuffer.wrap(new Base64URL(text).decode()).asLongBuffer();
+      List<Long> all = Stream.generate(words::get).limit(words.limit()).toList();
+      return all.size() < 2
+          ? new Follows(List.of(), 0, 0)
+          : new Follows(all.subList(2, all.size()), all.get(1), all.get(0));
+    }
+  }
   /**
    * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
    *
@@ -67,7 +101,7 @@ public record Ticket(
     epochs = List.copyOf(epochs);
   }
 
-  /** With no epoch and no extras. */
+  /** In the form of release 0.6.0, with no extras. */
   public Ticket(
       String viewer,
       Digest show,
@@ -93,19 +127,20 @@ public record Ticket(
         cluster,
         oldSale,
         List.of(),
-        Extras.NONE);
+        Extras.NONE,
+        null);
   }
 
   /** The ticket as it holds for a viewer who watches its twin. */
   public Ticket withTwin(Digest chosen) {
-    return with(chosen, epochs);
+    return with(chosen, follows);
   }
 
-  public Ticket inEpochs(List<Long> named) {
+  public Ticket following(Follows named) {
     return with(show, named);
   }
 
-  private Ticket with(Digest chosen, List<Long> named) {
+  private Ticket with(Digest chosen, @Nullable Follows named) {
 
     return new Ticket(
         viewer,
@@ -119,8 +154,9 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
-        named,
-        extras);
+        epochs,
+        extras,
+        named);
   }
 
   public static boolean isNormalForm(String viewer) {

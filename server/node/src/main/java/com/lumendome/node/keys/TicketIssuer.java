@@ -77,6 +77,7 @@ public final class TicketIssuer {
       throw new BadInputException("the ticket's key is retired");
     }
     Ticket.Extras extras = ticket.extras();
+    Ticket.Follows follows = ticket.follows();
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
@@ -91,6 +92,7 @@ public final class TicketIssuer {
                 .claim(Tickets.CLUSTER_CLAIM, unlessEmpty(ticket.cluster()))
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
                 .claim(Tickets.EPOCHS_CLAIM, ticket.epochs().isEmpty() ? null : ticket.epochs())
+                .claim(Tickets.FOLLOWS_CLAIM, follows == null ? null : follows.text())
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
                     Tickets.EXACT_NAME_CLAIM,

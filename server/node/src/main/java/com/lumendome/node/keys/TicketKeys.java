@@ -45,6 +45,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     return id.matches() ? Integer.parseInt(id.group(1)) : 0;
   }
 
+
   /**
    * A new keys folder numbers its keys anew, and then a higher number need not be the newer key.
    */
@@ -132,9 +133,25 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     List<String> ids =
         Stream.concat(passesOnly().stream(), idle.stream()).map(JWK::getKeyID).toList();
     if (!ids.isEmpty()) {
+      List<String> all = Stream.concat(dropped().stream(), ids.stream()).distinct().toList();
+      AtomicFiles.writePrivate(droppedFile(), String.join("\n", all).getBytes(UTF_8));
       write(List.of(), signing.subList(idle.size(), signing.size()));
     }
     return ids;
+  }
+
+  /** The ids of all that were dropped here, so that a commit which failed can be repeated. */
+  public List<String> dropped() throws IOException {
+    return Files.exists(droppedFile()) ? Files.readAllLines(droppedFile()) : List.of();
+  }
+
+  /** The ids of those that are retired, and kept only for viewings under way. */
+  public List<String> retired() {
+    return passesOnly().stream().map(JWK::getKeyID).toList();
+  }
+
+  private Path droppedFile() {
+    return keys.folder().resolve(Keys.RETIRED_TICKET_KEYS).resolveSibling("dropped-tickets");
   }
 
   private List<JWK> idle(List<JWK> signing, Duration idleFor) {

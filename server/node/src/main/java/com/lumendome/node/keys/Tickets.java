@@ -32,6 +32,7 @@ public final class Tickets {
   static final String SHOW_SERIAL_CLAIM = "pub";
   static final String CLUSTER_CLAIM = "log";
   static final String EPOCHS_CLAIM = "epochs";
+  static final String FOLLOWS_CLAIM = "after";
   static final String EXACT_NAME_CLAIM = "exact";
   static final String NEAR_CLAIM = "near";
   public static final String SHOWING_CLAIM = "showing";
@@ -144,6 +145,7 @@ public final class Tickets {
       if (viewer == null || show == null || expires == null) {
         throw new BadInputException("a ticket needs the claims sub, show and exp");
       }
+      String follows = claims.getStringClaim(FOLLOWS_CLAIM);
       Date opens = claims.getNotBeforeTime();
       return new Ticket(
           viewer,
@@ -158,7 +160,8 @@ public final class Tickets {
           Objects.requireNonNullElse(claims.getStringClaim(CLUSTER_CLAIM), ""),
           oldSale(claims),
           epochs(claims),
-          extras(claims));
+          extras(claims),
+          follows == null ? null : Ticket.Follows.parse(follows));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);

@@ -1,10 +1,10 @@
 package com.lumendome.node.map;
 
+import com.lumendome.node.control.ControlServer;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
@@ -122,7 +122,7 @@ public record KnownMap(
   public static boolean hasNeverHadALog(ClusterFile cluster) {
     return cluster.mapVersion() == 0
         && cluster.members().stream().allMatch(node -> node.address().isLoopback())
-        && NewClusterMark.isIn(cluster.settings().keys());
+        && cluster.members().stream().allMatch(node -> ControlServer.isBlank(cluster, node.id()));
   }
 
   private static KnownMap inDoubt(

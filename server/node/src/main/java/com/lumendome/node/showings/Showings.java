@@ -1,5 +1,9 @@
 package com.lumendome.node.showings;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.DenialHolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -29,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * The schedule, as a part of the control state. A showing never changes, since its tickets hold its
  * times. It can only be cancelled, which ends them.
  */
-public final class Showings implements ControlPart {
+public final class Showings implements ControlPart, DenialHolder {
   public static final PartKind<Showings> KIND = new PartKind<>("showings", _ -> new Showings());
 
   /** At this many, a new one takes the place of the earliest if that is over, or is refused. */
@@ -41,8 +45,16 @@ public final class Showings implements ControlPart {
   /** By then the last viewing of the longest show has ended, with tickets of the longest life. */
   static final Duration OVER_AFTER = Duration.ofDays(10);
 
-  /** It schedules one or cancels one, at that time on the proposer's clock. */
-  record Change(@Nullable Showing schedule, @Nullable String cancel, long nowMs) {}
+  /**
+   * It schedules one or cancels one, at that time on the proposer's clock.
+   *
+   * @param ifScheduledAt for a cancel that is handed back, which spares a later showing of the name
+   */
+  record Change(
+      @Nullable Showing schedule,
+      @Nullable String cancel,
+      long nowMs,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long ifScheduledAt) {}
 
   private static final Comparator<Showing> BY_START =
       Comparator.comparingLong(Showing::startMs).thenComparing(Showing::name);
@@ -54,11 +66,11 @@ public final class Showings implements ControlPart {
   private final NavigableSet<Showing> unlisted = new ConcurrentSkipListSet<>(BY_START);
 
   public static CompletableFuture<Outcome> schedule(Proposer log, Showing showing, Instant now) {
-    return log.propose(KIND, Json.write(new Change(showing, null, now.toEpochMilli())));
+    return log.propose(KIND, Json.write(new Change(showing, null, now.toEpochMilli(), null)));
   }
 
   public static CompletableFuture<Outcome> cancel(Proposer log, String name) {
-    return log.propose(KIND, Json.write(new Change(null, name, 0)));
+    return log.propose(KIND, Json.write(new Change(null, name, 0, null)));
   }
 
   public Optional<Showing> named(String name) {
@@ -95,6 +107,10 @@ public final class Showings implements ControlPart {
     Change change = Json.read(bytes, Change.class);
     if (change.schedule != null) {
       admit(change.schedule, index, change.nowMs);
+    } else if (change.ifScheduledAt != null) {
+      named(String.valueOf(change.cancel))
+          .filter(showing -> indexOf(showing) == change.ifScheduledAt)
+          .ifPresent(this::remove);
     } else {
       String name = String.valueOf(change.cancel);
       remove(
@@ -102,6 +118,28 @@ public final class Showings implements ControlPart {
               .orElseThrow(() -> new BadInputException("there is no showing '" + name + "'")));
     }
     return new byte[0];
+  }
+
+  /** What both copies once had and this one lacks, it has cancelled. */
+  @Override
+  public List<Lost> missingFrom(ControlView log, long sharedUpTo) {
+    Showings present = log.part(KIND);
+    List<Lost> lost = new ArrayList<>();
+    for (Showing showing : present.all) {
+      long index = present.indexOf(showing);
+      if (index <= sharedUpTo && indexOf(showing) != index) {
+        lost.add(new Repeat(Json.write(new Change(null, showing.name(), 0, index))));
+      }
+    }
+    for (Showing showing : listed) {
+      if (indexOf(showing) > sharedUpTo && present.named(showing.name()).isEmpty()) {
+        lost.add(
+            new Ask(
+                "the showing '%s' was scheduled for %s. Schedule it again with 'lumen showing schedule', and give its viewers new tickets"
+                    .formatted(showing.name(), showing.start())));
+      }
+    }
+    return lost;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.media.BadInputException;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.node.control.Outcome;
@@ -13,6 +14,9 @@ import java.util.concurrent.CompletableFuture;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = AccessChange.Revocation.class, name = "revocation"),
+  @JsonSubTypes.Type(value = AccessChange.LostRevocations.class, name = "lost-revocations"),
+  @JsonSubTypes.Type(value = AccessChange.KeysRetired.class, name = "keys-retired"),
+  @JsonSubTypes.Type(value = AccessChange.SalesMayBeLost.class, name = "sales-may-be-lost"),
   @JsonSubTypes.Type(value = AccessChange.Sales.class, name = "sales"),
   @JsonSubTypes.Type(value = AccessChange.HourPassed.class, name = "hour"),
   @JsonSubTypes.Type(value = AccessChange.SiteDisk.class, name = "site-disk"),
@@ -20,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
   @JsonSubTypes.Type(value = AccessChange.RegistrarMerged.class, name = "registrar-merged")
 })
 public sealed interface AccessChange {
-  /** Notes a number in the form of a sale, since release 0.6.0 keeps those under any name. */
+  /** Notes a number in the form of a sale, since release 0.6.1 keeps those under any name. */
   static AccessChange noting(String name, long number) {
     return new Sales(Map.of(name, KeyUse.noting(number)), 0);
   }
@@ -34,6 +38,42 @@ public sealed interface AccessChange {
     public Revocation {
       Json.requirePresent(keys);
       keys = List.copyOf(keys);
+    }
+  }
+
+  /** Revocations that a parted copy of the log hands back. */
+  record LostRevocations(List<LostRevocation> lost) implements AccessChange {
+    public LostRevocations {
+      lost = List.copyOf(lost);
+    }
+  }
+
+  /** The words of a key's digest, and the ids that the parted copy has under it, the latest first. */
+  record LostRevocation(long word0, long word1, List<Long> ids) {
+    public LostRevocation {
+      ids = List.copyOf(ids);
+      if (ids.isEmpty()) {
+        throw new BadInputException("a revocation has no id");
+      }
+    }
+  }
+
+  /**
+   * These ticket keys sign no more, whatever files a node has.
+   *
+   * @param dropped whether their viewings end too
+   */
+  record KeysRetired(List<String> ids, boolean dropped) implements AccessChange {
+    public KeysRetired {
+      ids = List.copyOf(ids);
+    }
+  }
+
+  /** An origin has found the log in a new generation. Keys go by their numbers. */
+  record SalesMayBeLost(String origin, long generation, int signingKey, int newestKey, long nowS)
+      implements AccessChange {
+    public SalesMayBeLost {
+      Json.requirePresent(origin);
     }
   }
 

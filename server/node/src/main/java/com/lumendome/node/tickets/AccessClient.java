@@ -42,17 +42,28 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    * @param signing the id of the ticket key that each signs with
    */
   public record Survey(
-      Map<String, Long> lastExpiriesS, Optional<Instant> originTime, Map<String, String> signing) {
+      Map<String, Long> lastExpiriesS,
+      List<KeyLedger.UnknownSales> unknownSales,
+      Optional<Instant> originTime,
+      Map<String, String> signing,
+      Map<String, Instant> keysMadeAt) {
+
     /** As it holds for the ticket keys that were made at these times, by id. */
     public Survey forKeys(Map<String, Instant> madeAt) {
-      return new Survey(LostSales.withLateKeys(lastExpiriesS, madeAt), originTime, signing);
+      return new Survey(lastExpiriesS, unknownSales, originTime, signing, madeAt);
     }
 
-    /** No ticket of this key, or of this show, expires later. */
+    /** No ticket that is known, of this key or this show, expires later. */
     public long lastExpiryS(String keyOrShow) {
-      return Math.max(
-          lastExpiriesS.getOrDefault(keyOrShow, 0L),
-          lastExpiriesS.getOrDefault(LostSales.idFor(keyOrShow), 0L));
+      return lastExpiriesS.getOrDefault(keyOrShow, 0L);
+    }
+
+    /** The same for a key, with the sales that a restore may have lost. */
+    public long keptUntilS(String keyId) {
+      return unknownSales.stream()
+          .filter(sales -> sales.concerns(keyId, keysMadeAt.getOrDefault(keyId, Instant.MAX)))
+          .mapToLong(KeyLedger.UnknownSales::untilS)
+          .reduce(lastExpiryS(keyId), Math::max);
     }
 
     /**
@@ -65,14 +76,14 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
           .findFirst();
     }
 
-    /** Whether the key's {@link #lastExpiryS} is only the worst that a restore could have lost. */
+    /** Whether the key's {@link #keptUntilS} is only the worst that a restore could have lost. */
     public boolean isKeptForLostSales(String keyId) {
-      return lastExpiriesS.getOrDefault(keyId, 0L) < lastExpiryS(keyId);
+      return lastExpiryS(keyId) < keptUntilS(keyId);
     }
 
     public boolean mayHaveTickets(String keyId) {
       return signerOf(keyId).isPresent()
-          || originTime.map(now -> now.getEpochSecond() < lastExpiryS(keyId)).orElse(true);
+          || originTime.map(now -> now.getEpochSecond() < keptUntilS(keyId)).orElse(true);
     }
   }
 
@@ -123,20 +134,22 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
 
   public Survey survey() {
     Map<String, Long> expiries = new TreeMap<>();
+    List<KeyLedger.UnknownSales> unknown = new ArrayList<>();
     List<Instant> times = new ArrayList<>();
     Map<String, String> signing = new TreeMap<>();
     summaries(cluster.origins())
         .forEach(
             (origin, summary) -> {
               summary.lastExpiriesS().forEach((id, timeS) -> expiries.merge(id, timeS, Math::max));
+              Optional.ofNullable(summary.unknownSales()).ifPresent(unknown::addAll);
               Optional.ofNullable(summary.originTime())
-                  .filter(_ -> summary.informed())
+                  .filter(_ -> summary.informed() && summary.unknownSales() != null)
                   .ifPresent(times::add);
               Optional.ofNullable(summary.signsWith()).ifPresent(key -> signing.put(origin, key));
             });
     boolean all = times.size() == cluster.origins().size();
     return new Survey(
-        expiries, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing);
+        expiries, unknown, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing, Map.of());
   }
 
   /** See {@link AccessState#usedSites}. It is by the newest origin or site that has caught up. */

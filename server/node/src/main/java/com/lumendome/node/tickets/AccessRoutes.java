@@ -49,7 +49,8 @@ public final class AccessRoutes {
       Map<String, Long> lastExpiriesS,
       Set<String> usedSites,
       @Nullable Instant originTime,
-      @Nullable String signsWith) {}
+      @Nullable String signsWith,
+      @Nullable List<KeyLedger.UnknownSales> unknownSales) {}
 
   private final ControlLog log;
   private volatile ToIntFunction<Commit> connections = _ -> 0;
@@ -100,7 +101,8 @@ public final class AccessRoutes {
             state.lastExpiriesS(),
             state.usedSites(),
             clocks.slowest().orElse(null),
-            signsWith.get()));
+            signsWith.get(),
+            state.keys().unknownSales()));
   }
 
   private Response confirm(Commit commit) {

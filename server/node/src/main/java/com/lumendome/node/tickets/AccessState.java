@@ -1,5 +1,16 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.node.tickets.AccessChange.SalesMayBeLost;
+import com.lumendome.node.tickets.AccessChange.KeysRetired;
+import com.lumendome.node.tickets.AccessChange.LostRevocation;
+import com.lumendome.node.tickets.AccessChange.LostRevocations;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.stream.Gatherers;
+import com.lumendome.node.upgrade.OldTickets;
+import com.lumendome.node.upgrade.OldKeyNotes;
+import com.lumendome.node.tickets.RevocationTable.Key;
+import com.lumendome.node.control.DenialHolder;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.control.ControlPart;
@@ -36,10 +47,10 @@ import org.slf4j.LoggerFactory;
  * The control log's part on who may watch: what a ticket's signature cannot tell. Any thread may
  * read it.
  */
-public final class AccessState implements ControlPart, Ancestry.Keeper {
-  public static final PartKind<AccessState> KIND = new PartKind<>("access", _ -> new AccessState());
+public final class AccessState implements ControlPart, DenialHolder, Ancestry.Keeper {
+  public static final PartKind<AccessState> KIND = new PartKind<>("access", AccessState::new);
 
-  /** What fits in 50 MB of every node's memory. */
+  /** What fits in 67 MB of every node's memory. */
   static final int MAX_REVOCATIONS = 1_500_000;
 
   /**
@@ -51,8 +62,8 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   /** Only a log that was rebuilt or restored skips so many, and it may have lost its last sales. */
   private static final long REBUILT_GAP = 1L << 32;
 
-  /** As many as the longest ticket has room to name. */
-  private static final int MOST_OVERWRITTEN = 8;
+  /** Each takes under 250 bytes of a change. */
+  private static final int LOST_A_CHANGE = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
 
@@ -66,21 +77,25 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
       Set<String> mergedRegistrars,
       Map<String, Long> oldRunStartsMs,
       @Nullable List<Ancestry.EpochSpan> epochs,
-      @Nullable Set<Long> overwritten) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) KeyLedger.@Nullable Saved keys) {}
 
+  private final ControlView state;
   private final NavigableMap<String, KeyUse> uses = new TreeMap<>();
   private final Set<String> usedSites = new TreeSet<>();
   private final Set<String> mergedRegistrars = new TreeSet<>();
   private final Map<String, Long> oldRunStartsMs = new TreeMap<>();
   private final Ancestry ancestry = new Ancestry();
 
-  /** A serial from each of the last epochs with a revocation that a later epoch has repeated. */
-  private final NavigableSet<Long> overwritten = new TreeSet<>();
+  private final KeyLedger keys = new KeyLedger();
 
-  private RevocationTable revocations = new RevocationTable();
+  private final Revocations revocations = new Revocations();
   private TicketHorizon horizon = TicketHorizon.START;
   private long latestIndex;
   private long latestSerial;
+
+  public AccessState(ControlView state) {
+    this.state = state;
+  }
 
   /** Of a revocation that is committed at this index, or of a sale that has read up to it. */
   public static long serialAt(long index) {
@@ -90,11 +105,23 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   @Override
   public synchronized byte[] apply(long index, byte[] change) {
     switch (Json.read(change, AccessChange.class)) {
-      case Revocation(List<String> keys) -> revoke(keys, serialAt(index));
+      case Revocation(List<String> revoked) -> revoke(revoked, index);
+      case LostRevocations(List<LostRevocation> lost) -> {
+        state.requirePastGate("a lost revocation");
+        lost.forEach(each -> takeBack(each, index));
+      }
+      case KeysRetired(List<String> ids, boolean dropped) -> {
+        state.requirePastGate("the retirement of a key");
+        ids.forEach(id -> keys.retire(id, dropped));
+      }
+      case SalesMayBeLost word -> {
+        state.requirePastGate("the record of keys");
+        keys.account(word);
+      }
       case Sales(Map<String, KeyUse> sold, long hours) ->
           sold.forEach(
               (id, use) -> {
-                uses.merge(id, use, KeyUse::merge);
+                OldKeyNotes.read(id, uses.merge(id, use, KeyUse::merge), keys);
                 horizon = horizon.covering(hours, use.lastExpiryS());
               });
       case HourPassed(long hour, long wallS) -> countHour(hour, wallS);
@@ -102,7 +129,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
         boolean _ = used ? usedSites.add(site) : usedSites.remove(site);
       }
       case OldRevocations(Map<String, Long> serials, Map<String, Long> startsMs) -> {
-        serials.forEach((key, serial) -> raise(key, Math.min(serial, FIRST_SERIAL)));
+        serials.forEach((key, serial) -> addOld(keyOf(key), Math.min(serial, FIRST_SERIAL)));
         startsMs.forEach((run, ms) -> oldRunStartsMs.merge(run, ms, Math::min));
       }
       case RegistrarMerged(String registrar) -> mergedRegistrars.add(registrar);
@@ -114,39 +141,78 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     return new byte[0];
   }
 
-  private void revoke(List<String> keys, long serial) {
-    long added =
-        keys.stream().filter(key -> revocations.serial(RevocationTable.digest(key)) == 0).count();
+  private void revoke(List<String> revoked, long index) {
+    long added = revoked.stream().filter(key -> revocations.serial(keyOf(key)) == 0).count();
     if (added > 0 && revocations.size() + added > MAX_REVOCATIONS) {
       throw new BadInputException(
           "the cluster holds at most %d revocations whose tickets may still be in use"
               .formatted(MAX_REVOCATIONS));
     }
-    for (String key : keys) {
-      raise(key, serial);
+    for (String key : revoked.stream().distinct().toList()) {
+      if (state.isPastGate()) {
+        add(keyOf(key), index, List.of(idAt(index)));
+      } else {
+        addOld(keyOf(key), serialAt(index));
+      }
       LOG.info("revoked {}", RevocationKey.describe(key));
     }
   }
 
-  private void raise(String key, long serial) {
+  /**
+   * It keeps its id only if it follows this log's latest. Otherwise a ticket that names it could
+   * outlive that one, so it gets a fresh id, like a repeated revocation.
+   */
+  private void takeBack(LostRevocation lost, long index) {
+    Key key = new Key(lost.word0(), lost.word1());
+    List<Long> known = revocations.ids(key);
+    if (!known.contains(lost.ids().getFirst())) {
+      List<Long> ids = new ArrayList<>(lost.ids());
+      if (!known.isEmpty() && !ids.contains(known.getFirst())) {
+        ids.addFirst(idAt(index));
+      }
+      add(key, index, ids);
+    }
+  }
+
+  private void add(Key key, long index, List<Long> ids) {
+    revocations.add(key, serialAt(index), ids);
+    latestSerial = serialAt(index);
+  }
+
+  private void addOld(Key key, long serial) {
     if (serial > horizon.floor()) {
-      noteOverwritten(revocations.serial(RevocationTable.digest(key)), serial);
-      revocations.raise(key, serial);
+      revocations.addFromBeforeGate(key, serial);
       latestSerial = Math.max(latestSerial, serial);
     }
   }
 
-  private void noteOverwritten(long earlier, long later) {
-    if (earlier <= FIRST_SERIAL) {
-      return;
-    }
-    long epoch = epochOf(earlier);
-    if (epoch != epochOf(later) && overwritten.stream().noneMatch(it -> epochOf(it) == epoch)) {
-      overwritten.add(earlier);
-      if (overwritten.size() > MOST_OVERWRITTEN) {
-        overwritten.removeFirst();
-      }
-    }
+  private static Key keyOf(String key) {
+    return Key.of(RevocationTable.digest(key));
+  }
+
+  @Override
+  public synchronized List<Lost> missingFrom(ControlView log, long sharedUpTo) {
+    AccessState present = log.part(KIND);
+    List<AccessChange> changes = new ArrayList<>();
+    revocations
+        .keysAbove(serialAt(sharedUpTo))
+        .filter(key -> !present.hasRevocation(key, revocations.id(key)))
+        .map(key -> new LostRevocation(key.word0(), key.word1(), revocations.ids(key)))
+        .gather(Gatherers.windowFixed(LOST_A_CHANGE))
+        .forEach(some -> changes.add(new LostRevocations(some)));
+    keys.saved()
+        .retired()
+        .forEach(
+            (id, dropped) -> {
+              if (!(dropped ? present.keys.isDropped(id) : present.keys.isRetired(id))) {
+                changes.add(new KeysRetired(List.of(id), dropped));
+              }
+            });
+    return changes.stream().<Lost>map(change -> new Repeat(Json.write(change))).toList();
+  }
+
+  private synchronized boolean hasRevocation(Key key, long id) {
+    return revocations.ids(key).contains(id);
   }
 
   private void countHour(long hour, long wallS) {
@@ -160,12 +226,34 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   }
 
   /** Of the latest revocation under any of these keys, or 0. */
-  synchronized long revocationSerial(List<Digest> keys) {
-    long serial = 0;
-    for (Digest key : keys) {
-      serial = Math.max(serial, revocations.serial(key));
+  synchronized long revocationSerial(List<Digest> under) {
+    return under.stream().map(Key::of).mapToLong(revocations::serial).max().orElse(0);
+  }
+
+  /** The serial of the latest revocation that ends this ticket, or 0. */
+  public synchronized long revocationOf(Ticket ticket, List<Digest> under) {
+    long ending = 0;
+    for (Digest digest : under) {
+      Key key = Key.of(digest);
+      if (revocations.serial(key) > ending && !follows(ticket, key)) {
+        ending = revocations.serial(key);
+      }
     }
-    return serial;
+    return ending;
+  }
+
+  private boolean follows(Ticket ticket, Key key) {
+    String cluster = state.clusterId();
+    long revoked = revocations.serial(key);
+    Ticket.Follows named = ticket.follows();
+    if (named == null) {
+      return revocations.isFromBeforeGate(key)
+          && revoked <= OldTickets.precedingSerial(this, ticket, serialOf(ticket, cluster));
+    }
+    // The origin may have dropped the revocation, and a restore have brought it back.
+    return ticket.cluster().equals(cluster)
+        && (named.ids().contains(revocations.id(key))
+            || revoked <= Math.max(FIRST_SERIAL, sharedUpTo(named.floorEpoch(), named.floor())));
   }
 
   /**
@@ -189,15 +277,21 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     return ancestry;
   }
 
-  /** The serials of the revocations that a ticket under these keys follows. */
-  synchronized List<Long> revocationsBefore(List<Digest> keys) {
-    List<Long> serials = new ArrayList<>();
-    keys.stream().map(revocations::serial).filter(serial -> serial > 0).forEach(serials::add);
-    if (!serials.isEmpty()) {
-      serials.addAll(overwritten);
-    }
-    serials.add(horizon.floor());
-    return serials;
+  /** Of the revocations that a ticket under these keys follows, if it is sold now. */
+  synchronized List<Long> revocationIds(List<Digest> under) {
+    return under.stream().flatMap(key -> revocations.ids(Key.of(key)).stream()).toList();
+  }
+
+  /**
+   * Names the entry at this index. Past the gate no other entry has that id, even in a log that a
+   * restore has lost, since an epoch is random.
+   */
+  long idAt(long index) {
+    return state.isBeforeGate(index) ? index : index + ancestry.nameOf(index).epoch();
+  }
+
+  public KeyLedger keys() {
+    return keys;
   }
 
   long epochOf(long serial) {
@@ -205,7 +299,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   }
 
   /** Up to which serial this copy's entries are known to have come before that one, or to be it. */
-  long sharedUpTo(long epoch, long serial) {
+  public long sharedUpTo(long epoch, long serial) {
     return serial <= FIRST_SERIAL
         ? serial
         : serialAt(ancestry.sharedUpTo(new Ancestry.EntryName(epoch, serial - FIRST_SERIAL)));
@@ -228,7 +322,7 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
   }
 
   /** The highest number that was {@link AccessChange#noting noted} under this name, or 0. */
-  long noted(String name) {
+  public long noted(String name) {
     return use(name).noted();
   }
 
@@ -275,10 +369,10 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
                 mergedRegistrars,
                 oldRunStartsMs,
                 ancestry.spans(),
-                overwritten));
+                state.isPastGate() ? keys.saved() : null));
     out.writeInt(head.length);
     out.write(head);
-    revocations.writeTo(out);
+    revocations.writeTo(out, state.isPastGate());
   }
 
   @Override
@@ -294,7 +388,11 @@ public final class AccessState implements ControlPart, Ancestry.Keeper {
     mergedRegistrars.addAll(head.mergedRegistrars);
     oldRunStartsMs.putAll(head.oldRunStartsMs);
     ancestry.addAll(Objects.requireNonNullElse(head.epochs, List.of()));
-    overwritten.addAll(Objects.requireNonNullElse(head.overwritten, Set.of()));
-    revocations = RevocationTable.readFrom(in);
+    if (head.keys == null) {
+      uses.forEach((name, use) -> OldKeyNotes.read(name, use, keys));
+    } else {
+      keys.load(head.keys);
+    }
+    revocations.readFrom(in, state.isPastGate());
   }
 }

@@ -1,5 +1,12 @@
 package com.lumendome.node.tickets;
 
+import java.util.function.BooleanSupplier;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Map;
+import java.time.Instant;
+import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlLog;
@@ -20,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class AccessUpkeep implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration PERIOD_AT_START = Duration.ofMillis(50);
+  /** Stands for tickets of any key, in a record that only keeps revocations. */
+  private static final String ANY_KEY = "lost-sales";
+
   private static final String PART = "the record of tickets and revocations";
   private static final Logger LOG = LoggerFactory.getLogger(AccessUpkeep.class);
 
@@ -44,13 +54,46 @@ public final class AccessUpkeep implements AutoCloseable {
   /** For a member of the log, before its node starts. */
   public static void installAtRegistrar(Node node, ControlLog log) {
     AccessUpkeep upkeep = node.own(new AccessUpkeep(node, log));
-    upkeep.add(LostSales.keepRevocations(log::startedCold));
-    upkeep.add(LostSales.noteUnsureStart(log::startedUnsure, log::index));
+    upkeep.add(keepRevocations(log::startedCold));
     upkeep.add(
         state ->
             state.mergedRegistrars().contains(node.id())
                 ? List.of()
                 : List.of(new RegistrarMerged(node.id())));
+  }
+
+  /**
+   * For a member. While all members were down, the cluster may have run elsewhere and sold tickets,
+   * as in a move that was taken back. So revocations are then kept for the longest advance.
+   */
+  static Function<AccessState, List<AccessChange>> keepRevocations(BooleanSupplier startedCold) {
+    AtomicBoolean kept = new AtomicBoolean();
+    return state -> {
+      kept.compareAndSet(false, state.horizon().covers(TicketHorizon.MOST_HOURS, 0));
+      return kept.get() || !startedCold.getAsBoolean()
+          ? List.of()
+          : List.of(new AccessChange.Sales(Map.of(ANY_KEY, KeyUse.NONE), TicketHorizon.MOST_HOURS));
+    };
+  }
+
+  /** For an origin: tells the {@link KeyLedger} which keys could have signed, once a generation. */
+  public static List<AccessChange> keepKeys(
+      ControlView log, String origin, List<String> keyIds, String signsWith, Instant now) {
+    return keysAreKept(log, origin) || !log.isPastGate()
+        ? List.of()
+        : List.of(
+            new AccessChange.SalesMayBeLost(
+                origin,
+                log.index() / LogPosition.GENERATION,
+                TicketKeys.number(signsWith),
+                keyIds.stream().mapToInt(TicketKeys::number).max().orElse(0),
+                now.getEpochSecond()));
+  }
+
+  /** Until then the record does not tell how long the tickets of this origin's keys last. */
+  public static boolean keysAreKept(ControlView log, String origin) {
+    long generation = log.index() / LogPosition.GENERATION;
+    return log.part(AccessState.KIND).keys().hasAccountedFor(origin, generation);
   }
 
   /** The duty says what the state lacks. It is always called on the same thread. */

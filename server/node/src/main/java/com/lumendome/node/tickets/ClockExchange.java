@@ -54,7 +54,7 @@ final class ClockExchange implements AutoCloseable {
   /**
    * A node's answer.
    *
-   * @param namesEpochs true, except that release 0.6.0 does not say; see {@link OriginReleases}
+   * @param namesEpochs true, or a node of release 0.6.1 would take this one for 0.6.0
    */
   record Told(Map<String, Reading> clocks, @Nullable Boolean namesEpochs) {
     Told {
@@ -75,8 +75,6 @@ final class ClockExchange implements AutoCloseable {
   }
 
   private final Node node;
-  private final LongSupplier logIndex;
-  private final OriginReleases releases;
   private final Predicate<Instant> aShowingPlaysAt;
   private final OriginClocks clocks = new OriginClocks();
   private final OriginClocks registrars = new OriginClocks();
@@ -90,13 +88,9 @@ final class ClockExchange implements AutoCloseable {
 
   ClockExchange(
       Node node,
-      LongSupplier logIndex,
-      OriginReleases releases,
       Predicate<Instant> aShowingPlaysAt) {
     this.aShowingPlaysAt = aShowingPlaysAt;
     this.node = node;
-    this.logIndex = logIndex;
-    this.releases = releases;
     if (!node.membership().isOrigin()) {
       restore();
     }
@@ -246,7 +240,6 @@ final class ClockExchange implements AutoCloseable {
   }
 
   private CompletableFuture<Boolean> hear(String partner, OriginClocks into) {
-    long askedAtIndex = logIndex.getAsLong();
     long askedMs = nowMs();
     return node.client()
         .get(partner, PATH, PROMPT_MS)
@@ -254,7 +247,6 @@ final class ClockExchange implements AutoCloseable {
             json -> {
               long arrivedMs = nowMs();
               Told told = Json.read(json, Told.class);
-              releases.saw(partner, told.namesEpochs() != null, askedAtIndex);
               if (arrivedMs - askedMs > PROMPT_MS) {
                 return false;
               }

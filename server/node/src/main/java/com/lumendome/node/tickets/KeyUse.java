@@ -21,7 +21,7 @@ public record KeyUse(String passSecret, long lastExpiryS) {
   }
 
   /** The number of a {@link #noting note}, or else 0. */
-  long noted() {
+  public long noted() {
     return lastExpiryS < 0 ? lastExpiryS - Long.MIN_VALUE : 0;
   }
 

@@ -49,26 +49,21 @@ public final class NodeAccess {
     this.node = node;
     this.log = log;
     reads = new SaleReads(log);
-    OriginReleases releases = new OriginReleases();
-    releases.saw(node.id(), false, log.indexLeftByEarlierRelease());
-    clocks = node.own(new ClockExchange(node, log::index, releases, this::aShowingPlaysAt));
+    clocks = node.own(new ClockExchange(node, this::aShowingPlaysAt));
     upkeep = node.own(new AccessUpkeep(node, log));
-    upkeep.add(releases::noteReturns);
     boolean isOrigin = node.membership().isOrigin();
     if (isOrigin) {
-      upkeep.add(_ -> OriginReleases.noteUpgrade(log, node.id()));
       upkeep.add(this::countHours);
     } else {
       boolean isNewFolder = log.index() == 0 && !upkeep.isUpgrading();
       upkeep.add(new SiteDisks(node.dataFolder(), node.membership().self(), isNewFolder)::notes);
       upkeep.add(this::noteDisk);
     }
-    upkeep.add(state -> RetiredKeys.notes(state, node.tickets()));
     routes =
         new AccessRoutes(
             node,
             log,
-            () -> informed() && (!isOrigin || LostSales.keysAreKept(log, node.id())),
+            () -> informed() && (!isOrigin || AccessUpkeep.keysAreKept(log, node.id())),
             clocks);
     node.metrics().gauge("lumen.access.entries", log, _ -> state().revocations());
     node.metrics()
@@ -177,7 +172,7 @@ public final class NodeAccess {
   public void keepAfterRestore(Supplier<List<String>> keyIds, Supplier<String> signsWith) {
     upkeep.add(
         _ ->
-            LostSales.keepKeys(
+            AccessUpkeep.keepKeys(
                 log, node.id(), keyIds.get(), signsWith.get(), node.tickets().now()));
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import org.jspecify.annotations.Nullable;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.keys.Ticket;
 import java.util.List;
@@ -16,7 +17,7 @@ public final class SaleReads {
   /** At this many they are all forgotten, and made again as needed. */
   private static final int MOST = 10_000;
 
-  private record SoldAt(List<Long> epochs, long serial) {}
+  private record SoldAt(List<Long> epochs, Ticket.@Nullable Follows follows, long serial) {}
 
   private final ControlLog log;
   private final Map<SoldAt, CompletableFuture<Long>> reads = new ConcurrentHashMap<>();
@@ -33,7 +34,7 @@ public final class SaleReads {
     return log.caughtUp()
         && reads
                 .compute(
-                    new SoldAt(ticket.epochs(), ticket.viewerSerial()),
+                    new SoldAt(ticket.epochs(), ticket.follows(), ticket.viewerSerial()),
                     (_, begun) ->
                         begun == null || begun.isCompletedExceptionally() ? log.read() : begun)
                 .state()

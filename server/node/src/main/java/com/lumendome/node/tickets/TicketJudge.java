@@ -111,13 +111,13 @@ public record TicketJudge(
     long heardUpTo = AccessState.serialAt(log.index());
     String cluster = log.clusterId();
     AccessState state = log.part(AccessState.KIND);
-    if (!tickets.hasKey(ticket.keyId()) || RetiredKeys.isDropped(state, ticket.keyId())) {
+    if (!tickets.hasKey(ticket.keyId()) || state.keys().isDropped(ticket.keyId())) {
       return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
     }
     long serial = state.serialOf(ticket, cluster);
     boolean heardOfSale = hasRead || (!cluster.isEmpty() && serial <= heardUpTo);
-    long revoked = state.revocationSerial(admitted.revocationKeys);
-    if (revoked > 0 && SaleEpochs.precedingSerial(state, ticket, serial, heardUpTo) < revoked) {
+    long revoked = state.revocationOf(ticket, admitted.revocationKeys);
+    if (revoked > 0) {
       return Optional.of(
           heardOfSale || serial < revoked
               ? new Denial(Kind.TICKET, "the ticket has been revoked", ticket, revoked)
@@ -136,10 +136,11 @@ public record TicketJudge(
             .findFirst()
             .orElse(null);
     if (show == null) {
-      return cancellation(ticket, serial, heardUpTo, heardOfSale && log.caughtUp());
+      return cancellation(ticket, heardOfSale && log.caughtUp());
     }
+    boolean namesItsPast = ticket.follows() != null || !ticket.epochs().isEmpty();
     return Optional.of(
-        ticket.showSerial() <= show.serial() || (heardOfSale && !ticket.epochs().isEmpty())
+        ticket.showSerial() <= show.serial() || (heardOfSale && namesItsPast)
             ? new Denial(Kind.SHOW, "the show has been unpublished", ticket)
             : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
   }
@@ -151,15 +152,11 @@ public record TicketJudge(
   }
 
   private Optional<Denial> cancellation(
-      Ticket ticket, long soldAtSerial, long heardUpTo, boolean heardOfSale) {
-    if (ticket.extras().showing().isEmpty()) {
-      return Optional.empty();
-    }
-    Optional<Long> scheduledAt = showingOf(ticket).map(log.part(Showings.KIND)::indexOf);
-    if (scheduledAt.isPresent()
-        && AccessState.serialAt(scheduledAt.get())
-            <= SaleEpochs.precedingSerial(
-                log.part(AccessState.KIND), ticket, soldAtSerial, heardUpTo)) {
+Ticket ticket, boolean heardOfSale) {
+    if (ticket.extras().showing().isEmpty()
+        || showingOf(ticket)
+            .filter(showing -> Precedence.followsScheduling(ticket, showing, log))
+            .isPresent()) {
       return Optional.empty();
     }
     return Optional.of(

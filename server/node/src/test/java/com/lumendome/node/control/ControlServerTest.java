@@ -13,7 +13,6 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.NewClusterMark;
 import com.lumendome.node.keys.Privilege;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -68,9 +67,6 @@ class ControlServerTest {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
-      Path keysFolder = cluster.file.settings().keys();
-      FileUtils.copyDirectory(keysFolder.toFile(), folder.resolve("copy").toFile());
-      assertThat(NewClusterMark.isIn(folder.resolve("copy"))).isFalse();
       ControlLog origin = start(cluster, "origin1", nodes);
       start(cluster, "registrar1", nodes);
       start(cluster, "registrar2", nodes);
@@ -79,7 +75,6 @@ class ControlServerTest {
         await().atMost(PATIENCE).until(() -> proposeNonsense(operator) instanceof Outcome.Refused);
       }
       long index = origin.index();
-      assertThat(NewClusterMark.isIn(keysFolder)).isFalse();
 
       ControlLog site = start(cluster, "s1", nodes);
       ControlLog third = start(cluster, "registrar3", nodes);
@@ -129,7 +124,7 @@ class ControlServerTest {
   }
 
   @Test
-  void aMarkThatReadOnlyKeysHaveKeptFoundsNoSecondLog() throws Exception {
+  void aStoppedSiteWithACopyKeepsTheMembersFromFoundingASecondLog() throws Exception {
     List<Node> nodes = new ArrayList<>();
     try (TestCluster cluster = new TestCluster(folder);
         ControlClient operator = new ControlClient(cluster.file)) {
@@ -139,23 +134,19 @@ class ControlServerTest {
       await()
           .atMost(PATIENCE)
           .untilAsserted(
-              () -> assertThat(proposeNonsense(operator)).asString().contains("founds no log"));
+              () -> assertThat(proposeNonsense(operator)).asString().contains("waits for s1. To start"));
     } finally {
       nodes.forEach(Node::close);
     }
   }
 
   @Test
-  void anExportForAnotherMachineTakesTheMarkAway() throws IOException {
+  void onlyANodeOfThisMachineIsAnsweredForByItsFolder() throws IOException {
     try (TestCluster cluster = new TestCluster(folder)) {
+      assertThat(ControlServer.isBlank(cluster.file, "s1")).isTrue();
       Files.writeString(
-          cluster.path, Files.readString(cluster.path).replace("127.0.0.1", "192.0.2.1"));
-      ClusterFile afar = ClusterFile.read(cluster.path);
-      assertThat(NewClusterMark.isIn(afar.settings().keys())).isTrue();
-
-      new KeyMaker(afar, InstantSource.system())
-          .export(List.of(afar.member("s1")), folder.resolve("out"));
-      assertThat(NewClusterMark.isIn(afar.settings().keys())).isFalse();
+          cluster.path, Files.readString(cluster.path).replace("127.0.0.1", "203.0.113.1"));
+      assertThat(ControlServer.isBlank(ClusterFile.read(cluster.path), "s1")).isFalse();
     }
   }
 }

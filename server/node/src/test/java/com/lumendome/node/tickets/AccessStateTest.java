@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.node.control.MemoryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -34,7 +35,7 @@ class AccessStateTest {
   private static final long HOUR_S = 3_600;
   private static final Duration A_YEAR_AHEAD = Duration.ofDays(366 + 7);
 
-  private AccessState state = new AccessState();
+  private AccessState state = new AccessState(new MemoryLog());
   private long index;
   private long nowS = START_S;
 
@@ -196,7 +197,7 @@ class AccessStateTest {
   private static AccessState copyOf(AccessState state) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     state.save(new DataOutputStream(bytes));
-    AccessState copy = new AccessState();
+    AccessState copy = new AccessState(new MemoryLog());
     copy.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     return copy;
   }

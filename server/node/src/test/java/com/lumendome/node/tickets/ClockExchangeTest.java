@@ -42,7 +42,7 @@ class ClockExchangeTest {
     try (TestCluster cluster = new TestCluster(folder);
         Node origin = new Node(cluster.path, "origin1", Role.ORIGIN);
         Node site = new Node(cluster.path, "s1", Role.EDGE);
-        ClockExchange clocks = new ClockExchange(site, () -> 0, new OriginReleases(), _ -> false)) {
+        ClockExchange clocks = new ClockExchange(site, _ -> false)) {
       AtomicInteger requests = new AtomicInteger();
       origin
           .routes()

@@ -1,5 +1,10 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.FormatGate;
+import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.control.MemoryLog;
@@ -12,12 +17,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LostSalesTest {
+  private static final long DAY_S = 86_400;
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void afterAColdStartARevocationOutlastsTheLongestAdvance(boolean cold) {
     MemoryLog log = new MemoryLog();
     AccessState state = log.part(AccessState.KIND);
-    Function<AccessState, List<AccessChange>> duty = LostSales.keepRevocations(() -> cold);
+    Function<AccessState, List<AccessChange>> duty = AccessUpkeep.keepRevocations(() -> cold);
     new AccessChange.Revocation(List.of(RevocationKey.of("ann"))).proposeTo(log).join().orThrow();
 
     AccessChange.noting("a serial", AccessState.serialAt(7)).proposeTo(log).join().orThrow();
@@ -31,26 +38,42 @@ class LostSalesTest {
 
   @Test
   void afterAnUnsureStartTheKeysThatCouldHaveSignedSinceTheLastAreKept() {
-    MemoryLog log = new MemoryLog();
-    assertThat(LostSales.keysAreKept(log, "o1")).isTrue();
+    KeyLedger ledger = new KeyLedger();
+    assertThat(ledger.hasAccountedFor("o1", 0)).isTrue();
 
-    assertThat(daysKeptAfterUnsureStart(log, 0)).containsExactly(373L, 373L, 373L);
-    assertThat(daysKeptAfterUnsureStart(log, 100)).containsExactly(373L, 473L, 473L);
-    assertThat(LostSales.keysAreKept(log, "o1")).isTrue();
-    assertThat(LostSales.keysAreKept(log, "o2")).isFalse();
+    ledger.account(new AccessChange.SalesMayBeLost("o1", 1, 2, 3, 0));
+    assertThat(daysKept(ledger)).containsExactly(373L, 373L, 373L);
+    ledger.account(new AccessChange.SalesMayBeLost("o1", 2, 2, 3, DAY_S * 100));
+    assertThat(daysKept(ledger)).containsExactly(373L, 473L, 473L);
+    assertThat(ledger.hasAccountedFor("o1", 2)).isTrue();
+    assertThat(ledger.hasAccountedFor("o2", 2)).isFalse();
+  }
+
+  @Test
+  void whatTheLastReleaseNotedOfKeysHoldsPastTheGate() {
+    MemoryLog log = new MemoryLog().beforeGate();
+    Map<String, KeyUse> notes =
+        Map.of(
+            "lost-sales-of-2-0000000b", new KeyUse("", DAY_S * 400),
+            "lost-sales-kept-by-o1", KeyUse.noting(LogPosition.GENERATION + 5),
+            "dropped-1-0000000a", new KeyUse("", 1));
+    new AccessChange.Sales(notes, 0).proposeTo(log).join().orThrow();
+    FormatGate.pass(log).join().orThrow();
+
+    KeyLedger ledger = log.part(AccessState.KIND).keys();
+    assertThat(daysKept(ledger)).containsExactly(0L, 400L, 0L);
+    assertThat(ledger.isDropped("1-0000000a")).isTrue();
+    assertThat(ledger.hasAccountedFor("o1", 1)).isTrue();
+    assertThat(ledger.hasAccountedFor("o1", 2)).isFalse();
   }
 
   /** For a key that is replaced, the one that signs, and one that waits. */
-  private static List<Long> daysKeptAfterUnsureStart(MemoryLog log, int day) {
-    List<String> keys = List.of("1-0000000a", "2-0000000b", "3-0000000c");
-    AccessState state = log.part(AccessState.KIND);
-    LostSales.noteUnsureStart(() -> true, log::index)
-        .apply(state)
-        .forEach(change -> change.proposeTo(log).join().orThrow());
-    LostSales.keepKeys(log, "o1", keys, keys.get(1), Instant.EPOCH.plus(Duration.ofDays(day)))
-        .forEach(change -> change.proposeTo(log).join().orThrow());
-    return keys.stream()
-        .map(key -> Duration.ofSeconds(state.use(LostSales.idFor(key)).lastExpiryS()).toDays())
+  private static List<Long> daysKept(KeyLedger ledger) {
+    AccessClient.Survey survey =
+        new AccessClient.Survey(
+            Map.of(), ledger.unknownSales(), Optional.empty(), Map.of(), Map.of());
+    return Stream.of("1-0000000a", "2-0000000b", "3-0000000c")
+        .map(key -> survey.keptUntilS(key) / DAY_S)
         .toList();
   }
 }

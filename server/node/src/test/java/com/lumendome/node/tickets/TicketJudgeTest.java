@@ -194,7 +194,9 @@ class TicketJudgeTest {
     log = new MemoryLog();
     list(7, true);
     assertDenied(before, Kind.SHOW, "unpublished");
+    log.setReachable(false);
     assertDenied(after, Kind.SITE, "not heard yet");
+    log.setReachable(true);
 
     list(9, true);
     assertDenied(after, Kind.SHOW, "unpublished");
@@ -298,11 +300,11 @@ class TicketJudgeTest {
     TicketJudge restored = judge();
 
     ticketKeys.retire(Duration.ZERO, _ -> false);
-    noteRetiredKeysOf(keys);
+    commit(new AccessChange.KeysRetired(ticketKeys.retired(), false));
     TicketJudge.Admitted watching = restored.admit(pass);
 
     ticketKeys.dropIdle();
-    noteRetiredKeysOf(keys);
+    commit(new AccessChange.KeysRetired(ticketKeys.dropped(), true));
     assertThat(restored.objection(watching).map(Denial::kind)).contains(Kind.TICKET);
     assertThatThrownBy(() -> restored.admit(ticket)).hasMessageContaining("retired");
     assertThatThrownBy(() -> restored.admit(pass)).hasMessageContaining("retired");
@@ -310,15 +312,22 @@ class TicketJudgeTest {
   }
 
   @Test
-  void aNodeThatWasGivenAnotherClustersKeysEndsNoTickets(@TempDir Path other) throws IOException {
-    Keys foreign =
-        new Keys(LocalCluster.create(other.resolve("cluster.yaml"), 1).settings().keys());
-    new TicketKeys(foreign, () -> atOrigin).add(Duration.ZERO);
+  void aLeakedKeyOfASecondSeriesStaysDeadAtASiteOnRestoredFiles(@TempDir Path other)
+      throws IOException {
+    keys = new Keys(LocalCluster.create(other.resolve("cluster.yaml"), 1).settings().keys());
+    shareSecrets();
     String ticket = issue("ann", Ticket.OPEN);
+    TicketJudge restored = judge();
+    TicketKeys second = new TicketKeys(keys, () -> atOrigin);
+    second.add(Duration.ZERO);
+    second.dropIdle();
+    assertThat(restored.admit(ticket).passed()).isFalse();
 
-    noteRetiredKeysOf(foreign);
+    // As when the command is run again, since it could not commit the first time.
+    assertThat(second.dropIdle()).isEmpty();
+    commit(new AccessChange.KeysRetired(second.dropped(), true));
 
-    assertThat(judge().admit(ticket).passed()).isFalse();
+    assertThatThrownBy(() -> restored.admit(ticket)).hasMessageContaining("retired");
   }
 
   @Test
@@ -445,8 +454,7 @@ class TicketJudgeTest {
     MemoryLog lagging = new MemoryLog();
     revoke("bob");
     revoke("cy");
-    Ticket sold = judge().admit(issue("ann", Ticket.OPEN)).ticket();
-    String ticket = issuer().sign(sold.inEpochs(List.of(7L)));
+    String ticket = issue("ann", Ticket.OPEN);
     log = lagging;
     revoke("ann");
 
@@ -515,10 +523,6 @@ class TicketJudgeTest {
     change.proposeTo(log).join().orThrow();
   }
 
-  private void noteRetiredKeysOf(Keys held) {
-    RetiredKeys.notes(log.part(AccessState.KIND), new Tickets(held, () -> atOrigin))
-        .forEach(this::commit);
-  }
 
   private void shareSecrets() {
     issuer()
@@ -541,7 +545,7 @@ class TicketJudgeTest {
     long showSerial = log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial();
     return issuer()
         .sign(
-            new Ticket(
+            Precedence.name(new Ticket(
                 viewer,
                 SHOW,
                 issuer().keyId(),
@@ -554,7 +558,7 @@ class TicketJudgeTest {
                 log.clusterId(),
                 null,
                 List.of(),
-                extras));
+                extras, null), log));
   }
 
   private String pass(String ticket) {

@@ -1,5 +1,10 @@
 package com.lumendome.node.control.history;
 
+import java.util.TreeMap;
+import java.util.NavigableMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -18,7 +23,7 @@ public final class Ancestry {
   /** Years of hourly elections, in 4 MB of a snapshot. Beyond that the oldest is forgotten. */
   private static final int MOST_SPANS = 40_000;
 
-  /** The part in whose snapshot it is saved, since release 0.6.0 refuses an unknown part. */
+  /** The part in whose snapshot it is saved, since release 0.6.1 refuses an unknown part. */
   public interface Keeper {
     Ancestry ancestry();
   }
@@ -29,11 +34,19 @@ public final class Ancestry {
   /**
    * The indexes that an epoch has in this log.
    *
-   * @param dropsRest whether it began with the operator's word to drop what other copies have
+   * @param dropsRest whether release 0.6.1 began it with the operator's word to drop what other
+   *     copies have
+   * @param skipped if it begins a generation, the nodes that may hold changes which this log lacks
    */
-  public record EpochSpan(long epoch, long first, long last, boolean dropsRest) {}
+  public record EpochSpan(
+      long epoch,
+      long first,
+      long last,
+      boolean dropsRest,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> skipped) {}
 
   private final SequencedMap<Long, EpochSpan> spans = new LinkedHashMap<>();
+  private final NavigableMap<Long, Long> epochsByFirst = new TreeMap<>();
   private long end;
 
   /** Takes up saved spans, the oldest first. */
@@ -56,17 +69,20 @@ public final class Ancestry {
 
   synchronized void note(LoggedChange entry) {
     if (entry.change().beginsTerm()) {
-      add(new EpochSpan(entry.change().id(), entry.index(), entry.index(), false));
+      add(new EpochSpan(entry.change().id(), entry.index(), entry.index(), false, null));
     } else {
       reach(entry.index());
     }
   }
 
   synchronized void add(EpochSpan span) {
-    spans.put(span.epoch, span);
+    if (spans.put(span.epoch, span) == null) {
+      epochsByFirst.put(span.first, span.epoch);
+    }
     end = span.last;
     if (spans.size() > MOST_SPANS) {
       spans.pollFirstEntry();
+      epochsByFirst.pollFirstEntry();
     }
   }
 
@@ -74,18 +90,14 @@ public final class Ancestry {
     end = index;
     if (!spans.isEmpty()) {
       EpochSpan open = spans.lastEntry().getValue();
-      add(new EpochSpan(open.epoch, open.first, index, open.dropsRest));
+      add(new EpochSpan(open.epoch, open.first, index, open.dropsRest, open.skipped));
     }
   }
 
   /** Names an entry that this copy has. */
   public synchronized EntryName nameOf(long index) {
-    for (EpochSpan span : spans.sequencedValues().reversed()) {
-      if (span.first <= index) {
-        return new EntryName(span.epoch, index);
-      }
-    }
-    return new EntryName(NO_EPOCH, index);
+    Map.Entry<Long, Long> begun = epochsByFirst.floorEntry(index);
+    return new EntryName(begun == null ? NO_EPOCH : begun.getValue(), index);
   }
 
   /**
@@ -109,5 +121,24 @@ public final class Ancestry {
     EntryName own = last.epoch == NO_EPOCH ? nameOf(last.index) : last;
     return (last.index <= end && sharedUpTo(own) == last.index)
         || spans.values().stream().anyMatch(span -> span.dropsRest && span.first > last.index);
+  }
+
+  /** Up to which index this copy and another have the same entries. */
+  public long sharedWith(Ancestry other) {
+    return other.spans().stream()
+        .mapToLong(span -> sharedUpTo(new EntryName(span.epoch, span.last)))
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Whether this log went on without that node, whose copy ends in that entry. Any other parted
+   * copy may be from a clone of the cluster, whose denials must not be taken unasked.
+   */
+  public synchronized boolean awaits(String node, EntryName last) {
+    long shared = sharedUpTo(last);
+    return spans.values().stream()
+        .anyMatch(
+            span -> span.first > shared && span.skipped != null && span.skipped.contains(node));
   }
 }

@@ -103,6 +103,11 @@ public final class ControlState implements ControlView {
     return ancestry;
   }
 
+  public Generation generation() {
+    long number = at.generation();
+    return new Generation(number, ancestry.nameOf(number * LogPosition.GENERATION).epoch());
+  }
+
   public Ancestry.EntryName lastEntry() {
     return ancestry.nameOf(at.index());
   }
@@ -110,9 +115,9 @@ public final class ControlState implements ControlView {
   /**
    * Jumps to the start of a generation, with an epoch of its own. See {@link Ancestry.EpochSpan}.
    */
-  public void beginGeneration(long generation, long epoch, List<String> group, boolean dropsRest) {
+  public void beginGeneration(long generation, long epoch, List<String> group, List<String> skipped) {
     long first = generation * LogPosition.GENERATION;
-    ancestry.add(new Ancestry.EpochSpan(epoch, first, first, dropsRest));
+    ancestry.add(new Ancestry.EpochSpan(epoch, first, first, false, List.copyOf(skipped)));
     members = group;
     at = new LogPosition(at.cluster(), at.term(), first, epoch);
   }

@@ -9,9 +9,9 @@ public interface LogDisk {
    * What a node finds as it starts.
    *
    * @param term the highest that a member has seen; it may have voted in it
-   * @param byEarlierRelease whether 0.6.0 was the last to write it
+   * @param sure whether the disk is proven to hold all that was synced to it since it was sealed
    */
-  record Found(LogHistory history, int term, DiskTrust trust, boolean byEarlierRelease) {}
+  record Found(LogHistory history, int term, boolean sure) {}
 
   /** What cannot be read counts as lost. */
   Found load();
@@ -24,14 +24,12 @@ public interface LogDisk {
 
   void appendTerm(int term) throws IOException;
 
-  /** Declares that the disk lacks nothing, so that a later start finds it {@link DiskTrust#OWN}. */
+  /** Declares that the disk lacks nothing, so that a later start in this boot is sure of it. */
   void seal() throws IOException;
 
-  /** Takes that back, as of the next {@link #rewrite}. */
-  void unseal();
+  /** Takes that back. */
+  void unseal() throws IOException;
 
-  /** Whether something beside the log, such as a file's renaming, has voided the seal. */
-  boolean sealIsBroken();
 
   /** Waits until what was appended would survive a power cut. */
   void sync() throws IOException;

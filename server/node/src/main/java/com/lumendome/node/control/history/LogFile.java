@@ -1,5 +1,10 @@
 package com.lumendome.node.control.history;
 
+import java.util.function.Function;
+import java.security.SecureRandom;
+import com.lumendome.node.upgrade.OldWitness;
+import com.lumendome.node.files.RestartWitness.Mark;
+import com.lumendome.node.files.RestartWitness;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.DataFolder;
@@ -37,12 +42,12 @@ import org.slf4j.LoggerFactory;
  * record:   length u32 | CRC32C u32 | kind u8 | body
  * SNAPSHOT: cluster utf | term i32 | index i64 | id i64 | members utf | state
  * ENTRY:    index i64 | term i32 | id i64 | after i64 | part utf | change
- * TERM:     term i32 | a byte that release 0.6.0 neither writes nor reads
- * SEAL:     the files' fingerprint utf | era utf
+ * TERM:     term i32 | a byte that release 0.6.1 expects
+ * SEAL:     an empty utf | series i64 | count i64
  * </pre>
  *
- * <p>The file {@code seal} is empty, and never written again. No program can set a file's inode or
- * change time, so a copy of the folder, even one put back in its place, has another fingerprint.
+ * <p>A member that is sure of its disk ends each sync with a seal, and gives the {@link
+ * RestartWitness} the same mark. An older copy of the file has a lower count, or another series.
  */
 public final class LogFile implements LogDisk, AutoCloseable {
   private static final byte SNAPSHOT = 1;
@@ -57,30 +62,30 @@ public final class LogFile implements LogDisk, AutoCloseable {
   }
 
   private final Path file;
-  private final Path sealFile;
   private final String owner;
-  private final String boot;
-  private final SyncWitness witness;
+  private final Function<Path, RestartWitness> witnesses;
+  private @Nullable RestartWitness witness;
   private volatile @Nullable FileChannel channel;
   private @Nullable FileChannel lock;
   private LogHistory loaded = new LogHistory(LogSnapshot.NONE);
   private volatile boolean written;
   private int loadedTerm;
-  private boolean byEarlierRelease;
-  private boolean own;
 
-  /**
-   * The {@link #era} in which the files were sealed. Null if they were not, or are others by now.
-   */
-  private @Nullable String sealedIn;
+  /** The last in the file. Once that is loaded, null unless the disk is sure. */
+  private @Nullable Mark seal;
+
+  /** Of the last seal, if release 0.6.1 made it for this owner. */
+  private @Nullable String oldEra;
 
   /** A folder that was sealed for another {@code owner} counts as a copy. */
-  public LogFile(Path folder, String owner, String boot) {
+  public LogFile(Path folder, String owner) {
+    this(folder, owner, RestartWitness::new);
+  }
+
+  LogFile(Path folder, String owner, Function<Path, RestartWitness> witnesses) {
     file = fileIn(folder);
-    sealFile = folder.resolve("seal");
     this.owner = owner;
-    this.boot = boot;
-    witness = new SyncWitness(folder);
+    this.witnesses = witnesses;
   }
 
   public static Path fileIn(Path folder) {
@@ -108,11 +113,12 @@ public final class LogFile implements LogDisk, AutoCloseable {
     if (held != null) {
       DiskProbe.writeTo(held);
     }
-    witness.renewIfGone();
+    witness().renewIfGone();
   }
 
   @Override
   public Found load() {
+    boolean sure = false;
     try (DataInputStream in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       for (long left = Files.size(file); left > 0; ) {
@@ -125,23 +131,40 @@ public final class LogFile implements LogDisk, AutoCloseable {
         }
         take(new DataInputStream(new ByteArrayInputStream(record)));
       }
-      own = era().equals(sealedIn);
-      if (own && witness.sawLaterThan(era(), Files.size(file))) {
-        LOG.warn("{} has been rolled back", file);
-        unseal();
-      }
+      sure = isWitnessed();
     } catch (NoSuchFileException empty) {
-      sealedIn = null;
+      LOG.debug("there is no {}", file);
     } catch (IOException e) {
       // A power cut leaves this too, in a record that was never acknowledged.
       LOG.warn("{} is used only up to index {}: {}", file, loaded.last().index(), e.toString());
-      unseal();
     }
-    DiskTrust sealed = own ? DiskTrust.OWN : DiskTrust.UNSURE;
-    Found found =
-        new Found(loaded, loadedTerm, sealedIn == null ? DiskTrust.LOST : sealed, byEarlierRelease);
+    seal = sure ? seal : null;
+    Found found = new Found(loaded, loadedTerm, sure);
     loaded = new LogHistory(LogSnapshot.NONE);
     return found;
+  }
+
+  private boolean isWitnessed() throws IOException {
+    if (oldEra != null) {
+      return OldWitness.spend(AtomicFiles.folderOf(file), oldEra, Files.size(file));
+    }
+    Mark last = seal == null ? null : witness().recall().orElse(null);
+    return seal != null
+        && last != null
+        && last.series() == owned(seal).series()
+        && last.count() <= seal.count();
+  }
+
+  /** Made at its first use, when the folder has been locked. A follower needs none. */
+  private synchronized RestartWitness witness() {
+    if (witness == null) {
+      witness = witnesses.apply(AtomicFiles.folderOf(file));
+    }
+    return witness;
+  }
+
+  private Mark owned(Mark mark) {
+    return new Mark(mark.series() ^ owner.hashCode(), mark.count());
   }
 
   /** Unlike {@code readNBytes}, it does not hold a large snapshot twice. */
@@ -164,15 +187,12 @@ public final class LogFile implements LogDisk, AutoCloseable {
                   in.readLong(),
                   in.readInt(),
                   new LogChange(in.readLong(), in.readLong(), in.readUTF(), in.readAllBytes())));
-      case TERM -> {
-        loadedTerm = in.readInt();
-        byEarlierRelease = in.available() == 0;
+      case TERM -> loadedTerm = in.readInt();
+      case SEAL -> {
+        String fingerprint = in.readUTF();
+        seal = fingerprint.isEmpty() ? new Mark(in.readLong(), in.readLong()) : null;
+        oldEra = fingerprint.startsWith("[" + owner + ",") ? in.readUTF() : null;
       }
-      case SEAL ->
-          sealedIn =
-              Files.exists(sealFile) && in.readUTF().equals(fingerprint(file))
-                  ? in.readUTF()
-                  : null;
       default -> throw new BadInputException(file + " is from a later release");
     }
   }
@@ -203,16 +223,11 @@ public final class LogFile implements LogDisk, AutoCloseable {
         });
     append(history.entries());
     appendTerm(term);
-    if (sealedIn != null && Files.exists(sealFile)) {
-      appendSeal(draft, sealedIn);
-    }
-    Objects.requireNonNull(channel).force(false);
+    force();
     Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     AtomicFiles.sync(folder);
     written = true;
-    if (own && Files.exists(sealFile)) {
-      seal();
-    }
+    tellWitness();
   }
 
   @Override
@@ -243,38 +258,24 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   @Override
   public void seal() throws IOException {
-    if (sealedIn == null) {
-      AtomicFiles.write(sealFile, new byte[0]);
-      SyncWitness.tidy();
+    if (seal == null) {
+      seal = new Mark(new SecureRandom().nextLong(), 0);
+      sync();
     }
-    sealedIn = era();
-    own = true;
-    appendSeal(file, sealedIn);
-    sync();
   }
 
   @Override
-  public void unseal() {
-    own = false;
-    sealedIn = sealedIn == null ? null : "";
+  public void unseal() throws IOException {
+    seal = null;
+    witness().forget();
   }
 
-  @Override
-  public boolean sealIsBroken() {
-    try {
-      return own && !era().equals(sealedIn) && Files.exists(file) && Files.exists(sealFile);
-    } catch (IOException gone) {
-      return false;
-    }
-  }
 
   @Override
   public void sync() throws IOException {
-    Objects.requireNonNull(channel).force(false);
+    force();
     requireFile();
-    if (own && sealedIn != null) {
-      witness.note(sealedIn, Objects.requireNonNull(channel).size());
-    }
+    tellWitness();
   }
 
   @Override
@@ -289,32 +290,27 @@ public final class LogFile implements LogDisk, AutoCloseable {
     }
   }
 
-  private void appendSeal(Path log, String era) throws IOException {
-    write(
-        SEAL,
-        out -> {
-          out.writeUTF(fingerprint(log));
-          out.writeUTF(era);
-        });
+  private void force() throws IOException {
+    if (seal != null) {
+      Mark next = new Mark(seal.series(), seal.count() + 1);
+      seal = next;
+      write(
+          SEAL,
+          out -> {
+            out.writeUTF("");
+            out.writeLong(next.series());
+            out.writeLong(next.count());
+          });
+    }
+    Objects.requireNonNull(channel).force(false);
   }
 
-  /** Ends with a reboot, or when the folder or the one above it is renamed and put back. */
-  private String era() throws IOException {
-    Path folder = AtomicFiles.folderOf(file);
-    return boot
-        + Files.getAttribute(folder, "unix:ctime")
-        + Files.getAttribute(AtomicFiles.folderOf(folder), "unix:ctime");
+  private void tellWitness() throws IOException {
+    if (seal != null) {
+      witness().keep(owned(seal));
+    }
   }
 
-  private String fingerprint(Path log) throws IOException {
-    return List.of(
-            owner,
-            sealFile.toRealPath(),
-            Files.getAttribute(sealFile, "unix:ino"),
-            Files.getAttribute(sealFile, "unix:ctime"),
-            Files.getAttribute(log, "unix:ino"))
-        .toString();
-  }
 
   private void write(byte kind, Body body) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

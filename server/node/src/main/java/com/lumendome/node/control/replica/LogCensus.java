@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 
 /** What some nodes say of their copies of the log. Those that are silent are left out. */
 record LogCensus(Map<String, LogStanding> answers) {
-  /** A node of release 0.5.0 has no such route, and no copy. */
+  /** A trace store of release 0.6.1 has no such route, and no copy. */
   private static final int NO_SUCH_PATH = 404;
 
   static CompletableFuture<LogCensus> take(LogHost host, List<String> nodes, int timeoutMs) {
@@ -30,7 +30,7 @@ record LogCensus(Map<String, LogStanding> answers) {
                   (standing, failure) -> {
                     if (failure == null) {
                       answers.put(node, standing);
-                    } else if (isFromEarlierRelease(failure)) {
+                    } else if (failure instanceof HttpError error && error.status() == NO_SUCH_PATH) {
                       answers.put(node, LogStanding.EMPTY);
                     }
                   });
@@ -38,10 +38,6 @@ record LogCensus(Map<String, LogStanding> answers) {
     return CompletableFuture.allOf(asked).handle((_, _) -> new LogCensus(answers));
   }
 
-  /** Whether a question failed since the node does not know it. */
-  static boolean isFromEarlierRelease(Throwable failure) {
-    return failure instanceof HttpError error && error.status() == NO_SUCH_PATH;
-  }
 
   /** Those that know of committed changes which a log of this ancestry would drop. */
   LogCensus losersTo(Ancestry log) {
@@ -58,6 +54,28 @@ record LogCensus(Map<String, LogStanding> answers) {
     Map<String, LogStanding> some = new TreeMap<>(answers);
     some.values().removeIf(test.negate());
     return new LogCensus(some);
+  }
+
+  LogCensus with(LogStanding.Trait trait) {
+    return where(node -> node.has(trait));
+  }
+
+  LogCensus among(List<String> nodes) {
+    Map<String, LogStanding> some = new TreeMap<>(answers);
+    some.keySet().retainAll(nodes);
+    return new LogCensus(some);
+  }
+
+  /**
+   * The nodes that may hold a copy, and did not answer. A stopped node of this machine is answered
+   * for by its folder, unless a copy that is known to exist cannot be seen, as in a container.
+   */
+  List<String> unheard(LogHost host) {
+    boolean seesFolders =
+        where(node -> node.last().index() > 0).answers.keySet().stream().noneMatch(host::isBlank);
+    return silentOf(host.everyNode()).stream()
+        .filter(node -> !(seesFolders && host.isBlank(node)))
+        .toList();
   }
 
   int count() {

@@ -1,5 +1,9 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.Causes;
+import com.lumendome.node.control.wire.LogStanding.Trait;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -7,7 +11,6 @@ import com.lumendome.node.Background;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.history.ControlState;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
@@ -44,11 +47,13 @@ public final class LogFollower extends LogReplica {
 
   private static final int MOST_HOPS = 8;
 
+  private static final String HANDING_BACK = "it is handing back changes that the log has lost";
+
   private final Supplier<List<String>> relays;
   private final LogFeed feed;
   private final LogSaver saver;
   private final long startedMs;
-  private final long indexLeftByEarlierRelease;
+  private final HandBack handBack;
   private LogHistory history;
 
   /** The nodes through which it hears the leader, its source last. Empty while it seeks one. */
@@ -59,6 +64,11 @@ public final class LogFollower extends LogReplica {
 
   /** By source, a snapshot that has turned out to lack entries of this copy. */
   private final Map<String, LogPosition> forks = new HashMap<>();
+
+  /** The sources' snapshots at which this copy could not be handed back. */
+  private final Set<LogPosition> unwelcome = new HashSet<>();
+
+  private String whyUnwelcome = HANDING_BACK;
 
   /** {@code relays} are the other followers that it may follow. */
   public LogFollower(
@@ -71,16 +81,16 @@ public final class LogFollower extends LogReplica {
     super(self, host, kinds, ControlState.after(kinds, found.history()));
     this.relays = relays;
     history = found.history();
-    indexLeftByEarlierRelease = found.byEarlierRelease() ? history.last().index() : 0;
     startedMs = host.nowMs();
     heardLeaderMs = startedMs;
     saver = new LogSaver(host, disk, () -> history);
     feed = new LogFeed(host, () -> history.snapshot(), this::page);
+    handBack = new HandBack(self, kinds, caller, feed);
     host.serve(
         LogCall.STANDING,
         _ ->
             completedFuture(
-                LogStanding.of(history, 0, DiskTrust.UNSURE, null, state.lastEntry(), false)));
+                LogStanding.of(history, state, 0, null, hasParted() ? Set.of(Trait.PARTED) : Set.of())));
     host.serve(LogCall.READ, asked -> readThroughSource(asked.hops()));
   }
 
@@ -94,10 +104,6 @@ public final class LogFollower extends LogReplica {
     return !via.isEmpty();
   }
 
-  @Override
-  public long indexLeftByEarlierRelease() {
-    return indexLeftByEarlierRelease;
-  }
 
   @Override
   public LogHealth health() {
@@ -105,7 +111,8 @@ public final class LogFollower extends LogReplica {
     String silence = "it hears no leader, so it learns of no revocation or new show";
     boolean refuses = refusal() != null || !(caughtUp() || wasLatelyFit());
     String behind = refuses ? "it has not caught up since it started" : null;
-    String trouble = refusal() != null ? refusal() : isCutOff() ? silence : behind;
+    String refusal = hasParted() ? whyUnwelcome : refusal();
+    String trouble = refusal != null ? refusal : isCutOff() ? silence : behind;
     return new LogHealth(index(), !via.isEmpty(), false, trouble, refuses, saver.failure());
   }
 
@@ -236,6 +243,9 @@ public final class LogFollower extends LogReplica {
                 heardLeaderMs = live ? host.nowMs() : heardLeaderMs;
                 apply(asked, page.entries());
               }
+              if (hasParted() && live && (!fits(page) || page.fit() == FeedPage.Fit.AHEAD)) {
+                rejoin(page.snapshot());
+              }
               return page;
             });
   }
@@ -260,14 +270,43 @@ public final class LogFollower extends LogReplica {
     }
     ControlState next = new ControlState(kinds, snapshot);
     if (next.ancestry().mayReplace(state.lastEntry())) {
-      accept();
-      forks.clear();
-      state = next;
-      history = new LogHistory(snapshot);
-      changed();
+      replaceWith(new LogHistory(snapshot), next);
     } else {
       forks.put(source, snapshot.at());
     }
+  }
+
+  /** Hands this copy's denials back, and then gives it up for the log's. */
+  private void rejoin(LogPosition seen) {
+    if (downloading || unwelcome.contains(seen)) {
+      return;
+    }
+    downloading = true;
+    LogPosition parted = state.at();
+    handBack
+        .of(state)
+        .whenComplete(
+            (log, failure) -> {
+              host.after(failure == null ? 0 : LogHealth.QUIET_MS, () -> downloading = false);
+              if (failure == null && parted.equals(state.at())) {
+                replaceWith(log, ControlState.after(kinds, log));
+              } else if (failure != null && failure.getCause() instanceof HandBack.NotWelcome) {
+                unwelcome.add(seen);
+                whyUnwelcome = Causes.describe(failure);
+              } else if (failure != null) {
+                whyUnwelcome = HANDING_BACK + ": " + Causes.describe(failure);
+              }
+            });
+  }
+
+  private void replaceWith(LogHistory log, ControlState itsState) {
+    accept();
+    forks.clear();
+    unwelcome.clear();
+    whyUnwelcome = HANDING_BACK;
+    state = itsState;
+    history = log;
+    changed();
   }
 
   /** This copy may have moved on since it {@code asked}, even along another log. */

@@ -1,5 +1,9 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.LostChanges;
+import java.util.Set;
+import java.util.EnumSet;
+import com.lumendome.node.control.wire.LogStanding.Trait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -9,7 +13,6 @@ import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.ControlState;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
@@ -27,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,12 +37,14 @@ import org.slf4j.LoggerFactory;
 /**
  * A registrar's share of the control log. It votes only after it has <em>joined</em>: asked the
  * other members, copied the best log among them, and passed the {@link JoinRule}. It joins at every
- * start, and again whenever it has fallen far behind or its disk has failed.
+ * start, and again whenever it has fallen far behind, its disk has failed or it finds no leader.
  */
 public final class LogMember extends LogReplica {
   private static final int CENSUS_MS = 700;
   private static final int RETRY_MS = 300;
-  private static final int SEAL_CHECK_MS = 250;
+
+  /** Many elections. The others may have begun another generation, whose letters it ignores. */
+  private static final int LEADERLESS_MS = 5_000;
 
   /** The library finds a member's last entry by going back one for each round trip. */
   private static final int FAR_BEHIND = 32;
@@ -50,13 +54,15 @@ public final class LogMember extends LogReplica {
    */
   private static final int LAG_MS = 400;
 
+  private static final String NO_MAJORITY = "it finds no majority of the first registrar group";
   private static final Logger LOG = LoggerFactory.getLogger(LogMember.class);
 
   private final LogDisk disk;
   private final RaftStorage storage;
   private final LogFeed feed;
   private final LogRebuild rebuild;
-  private DiskTrust trust;
+  private final HandBack handBack;
+  private boolean sure;
   private @Nullable RaftVoter voter;
 
   /** Counts the tries to join, so that a late answer to an earlier one does nothing. */
@@ -65,9 +71,12 @@ public final class LogMember extends LogReplica {
   /** The try that is a rebuild, for which the other members wait. */
   private int rebuildAttempt = -1;
 
+  /** The id of the rebuild that has halted it last, until it votes again. */
+  private @Nullable Long haltedFor;
+
+  private boolean parted;
   private boolean hasVoted;
   private volatile boolean startedCold;
-  private volatile boolean startedUnsure;
 
   private String waitsBecause = "it is starting";
   private boolean logExists;
@@ -84,7 +93,7 @@ public final class LogMember extends LogReplica {
     super(self, host, kinds, new ControlState(kinds, found.history().snapshot()));
     this.disk = disk;
     storage = new RaftStorage(disk, found.history(), found.term());
-    trust = found.trust();
+    sure = found.sure();
     logExists = !standing().unused();
     leaderLostMs = host.nowMs();
     feed = new LogFeed(host, () -> storage.history().snapshot(), this::page);
@@ -93,16 +102,16 @@ public final class LogMember extends LogReplica {
     host.serve(LogCall.READ, this::serveRead);
     host.serve(LogCall.VIEW, asked -> read().thenApply(_ -> state.excerpt(asked.parts())));
     host.serve(LogCall.PROPOSE, this::serveProposal);
+    handBack = new HandBack(self, kinds, caller, feed);
     rebuild = new LogRebuild(this, host);
     host.serve(LogCall.REBUILD, rebuild::forOperator);
-    host.serve(LogCall.HALT, _ -> halt());
+    host.serve(LogCall.HALT, this::halt);
     host.serve(LogCall.ADOPT, this::adopt);
   }
 
   @Override
   public void start() {
     joinAfter(0);
-    keepSealed();
   }
 
   @Override
@@ -110,10 +119,6 @@ public final class LogMember extends LogReplica {
     return startedCold;
   }
 
-  @Override
-  public boolean startedUnsure() {
-    return startedUnsure;
-  }
 
   @Override
   public LogHealth health() {
@@ -133,13 +138,22 @@ public final class LogMember extends LogReplica {
   }
 
   private String whyNoLeader() {
-    return voter == null ? waitsBecause : "it finds no majority of the first registrar group";
+    return voter == null ? waitsBecause : NO_MAJORITY;
   }
 
   private LogStanding standing() {
-    boolean rebuilding = voter == null && attempt == rebuildAttempt;
-    return LogStanding.of(
-        storage.history(), storage.term(), trust, knownLeader, state.lastEntry(), rebuilding);
+    Set<Trait> traits = EnumSet.allOf(Trait.class);
+    traits.removeIf(trait -> !has(trait));
+    return LogStanding.of(storage.history(), state, storage.term(), knownLeader, traits);
+  }
+
+  private boolean has(Trait trait) {
+    return switch (trait) {
+      case SURE -> sure;
+      case REBUILDING -> voter == null && attempt == rebuildAttempt;
+      case CAN_REBUILD -> voter == null && diskFailure == null;
+      case PARTED -> parted;
+    };
   }
 
   private boolean lags() {
@@ -196,18 +210,15 @@ public final class LogMember extends LogReplica {
   }
 
   private boolean receive(RaftLetter letter) {
-    LogPosition last = storage.history().last();
     if (voter == null
         || !host.members().contains(letter.from())
-        || letter.base().isForeignTo(last)
-        || letter.base().generation() < last.generation()) {
+        || letter.base().isForeignTo(storage.history().last())
+        || !letter.generation().isSameAs(voter.generation())) {
       return false;
     }
-    if (letter.base().generation() > last.generation()) {
-      joinAfter(0);
-    } else if (isFarBehind(letter)) {
+    if (isFarBehind(letter)) {
       // The leader's log will do, and if the third member is silent, every commit waits for this.
-      joinAfter(0, trust == DiskTrust.OWN ? List.of(letter.from()) : host.members());
+      joinAfter(0, List.of(letter.from()));
     } else {
       noteCommit(letter.commit());
       voter.receive(letter);
@@ -240,6 +251,7 @@ public final class LogMember extends LogReplica {
         LOG.info("{} leads the control log in term {}", leader, storage.term());
       } else if (leader == null && knownLeader != null) {
         leaderLostMs = host.nowMs();
+        rejoinUnlessLed();
       }
       knownLeader = leader;
       fedIndex = index();
@@ -250,19 +262,12 @@ public final class LogMember extends LogReplica {
       catchingUp = true;
       read().whenComplete((_, _) -> host.after(RETRY_MS, () -> catchingUp = false));
     }
-    // Not sooner: the others must see how many disks were lost until two members have joined.
-    if (leader != null && trust != DiskTrust.OWN) {
-      seal();
-    }
     if (doesItsPart()) {
       noteFit();
     }
   }
 
-  /**
-   * Whether another member may be taken down. One that has joined an empty log only waits for a
-   * second to found it with, as the first does in an upgrade from a release without a log.
-   */
+  /** Whether another member may be taken down. One with an empty log only waits to found it. */
   private boolean doesItsPart() {
     return voter != null
         && (storage.history().last().index() == 0
@@ -272,21 +277,18 @@ public final class LogMember extends LogReplica {
                 && (self.equals(knownLeader) || voter.reaches(knownLeader))));
   }
 
-  private void seal() {
-    try {
-      disk.seal();
-      trust = DiskTrust.OWN;
-    } catch (IOException e) {
-      diskFailed(e);
-    }
-  }
 
-  /** A member that runs knows that its files are its own, whatever happens beside them. */
-  private void keepSealed() {
-    if (voter != null && disk.sealIsBroken()) {
-      seal();
-    }
-    host.after(SEAL_CHECK_MS, this::keepSealed);
+  private void rejoinUnlessLed() {
+    int mine = attempt;
+    long lostMs = leaderLostMs;
+    host.after(
+        LEADERLESS_MS,
+        () -> {
+          if (voter != null && mine == attempt && knownLeader == null && lostMs == leaderLostMs) {
+            joinAfter(0);
+            waitsBecause = NO_MAJORITY;
+          }
+        });
   }
 
   private void diskFailed(Throwable failure) {
@@ -318,7 +320,7 @@ public final class LogMember extends LogReplica {
   private void join(int mine, List<String> asked) {
     if (mine == attempt) {
       ask(asked, CENSUS_MS)
-          .thenCompose(members -> act(mine, members, null))
+          .thenCompose(members -> act(mine, members, JoinRule.byMembers(self, host, members)))
           .whenComplete((_, failure) -> retryIfFailed(mine, failure));
     }
   }
@@ -330,135 +332,168 @@ public final class LogMember extends LogReplica {
     }
   }
 
-  CompletableFuture<LogCensus> askMembers(int timeoutMs) {
-    return ask(host.members(), timeoutMs);
-  }
 
-  private CompletableFuture<LogCensus> ask(List<String> members, int timeoutMs) {
+  /** Its own answer is always among them. */
+  CompletableFuture<LogCensus> ask(List<String> members, int timeoutMs) {
     List<String> others = members.stream().filter(other -> !other.equals(self)).toList();
     return LogCensus.take(host, others, timeoutMs)
         .thenApply(census -> census.and(new LogCensus(Map.of(self, standing()))));
   }
 
-  List<String> followers() {
-    return Stream.concat(host.origins().stream(), host.sites().stream()).toList();
-  }
 
-  private CompletableFuture<String> act(
-      int mine, LogCensus members, @Nullable LogCensus followers) {
+  private CompletableFuture<String> act(int mine, LogCensus members, JoinRule.Verdict verdict) {
     logExists |= members.where(other -> !other.unused()).count() > 0;
     if (!logExists) {
       noteFitIfClusterIsNew();
     }
-    return switch (JoinRule.judge(self, host, members, followers)) {
+    return switch (verdict) {
       case JoinRule.Wait(String why) -> failedFuture(new LogUnavailableException(why));
-      case JoinRule.AskFollowers() ->
-          LogCensus.take(host, followers(), CENSUS_MS)
-              .thenCompose(census -> act(mine, members, census));
-      case JoinRule.Renumber() -> mine == attempt ? rebuild.unasked() : completedFuture(self);
-      case JoinRule.Join() -> {
-        LogPosition own = storage.history().last();
-        LogCensus kin = members.where(other -> !other.last().isForeignTo(own));
-        String best = kin.of(kin.best()).last().compareTo(own) > 0 ? kin.best() : self;
-        yield copyOf(best, kin).thenApply(history -> vote(mine, history, kin));
-      }
+      case JoinRule.AskEveryNode() -> askEveryNode(mine);
+      case JoinRule.Rebuild() -> mine == attempt ? rebuild.unasked() : completedFuture(self);
+      case JoinRule.Join(LogCensus peers) -> joinWith(mine, peers);
     };
   }
 
-  CompletableFuture<LogHistory> copyOf(String node, LogCensus census) {
-    LogHistory own = storage.history().copy();
-    return node.equals(self) ? completedFuture(own) : feed.copy(node, own, census.of(node).last());
+  /** The members are asked again and last, since two of them may have joined meanwhile. */
+  private CompletableFuture<String> askEveryNode(int mine) {
+    return LogCensus.take(host, host.followers(), CENSUS_MS)
+        .thenCompose(
+            followers ->
+                ask(host.members(), CENSUS_MS)
+                    .thenCompose(
+                        members -> {
+                          JoinRule.Verdict verdict = JoinRule.byMembers(self, host, members);
+                          return act(
+                              mine,
+                              members,
+                              verdict instanceof JoinRule.AskEveryNode
+                                  ? JoinRule.byEveryNode(self, host, members, followers)
+                                  : verdict);
+                        }));
   }
 
-  /**
-   * Begins to vote with this log, unless that would drop what one of {@code asked} has committed.
-   */
-  String vote(int mine, LogHistory history, LogCensus asked) {
-    if (mine != attempt) {
-      throw new LogUnavailableException("it began to join again meanwhile");
-    }
+  private CompletableFuture<String> joinWith(int mine, LogCensus peers) {
+    boolean ofOtherGeneration = !peers.answers().containsKey(self);
+    boolean lags =
+        ofOtherGeneration || peers.of(peers.best()).last().compareTo(storage.history().last()) > 0;
+    String best = lags ? peers.best() : self;
+    // It cannot tell which of its last entries the generation before has committed.
+    CompletableFuture<?> handedBack =
+        ofOtherGeneration && storage.history().last().index() > 0
+            ? handBack.of(ControlState.after(kinds, storage.history()))
+            : completedFuture(true);
+    return handedBack
+        .whenComplete(
+            (_, failure) ->
+                parted = failure != null && failure.getCause() instanceof HandBack.NotWelcome)
+        .thenCompose(_ -> copyOf(best, peers))
+        .thenApply(
+            history -> {
+              ControlState next = prepare(history);
+              LogCensus losers = peers.losersTo(next.ancestry().after(history.entries()));
+              if (losers.count() > 0) {
+                parted = true;
+                throw new LogUnavailableException(LogRebuild.parted(losers.names(), best));
+              }
+              startedCold |=
+                  !hasVoted
+                      && next.index() > 0
+                      && peers.where(node -> node.leader() != null).count() == 0;
+              return vote(mine, history, peers.highestTerm(), next);
+            });
+  }
+
+  CompletableFuture<LogHistory> copyOf(String node, LogCensus census) {
+    return node.equals(self)
+        ? completedFuture(storage.history().copy())
+        : copyOf(node, census.of(node).last());
+  }
+
+  private CompletableFuture<LogHistory> copyOf(String node, LogPosition goal) {
+    return feed.copy(node, storage.history().copy(), goal, true);
+  }
+
+  /** Returns the state at the history's snapshot, since the library applies all that follows it. */
+  private ControlState prepare(LogHistory history) {
     if (history.has(state.at()) && index() > history.snapshot().at().index()) {
-      // The library applies all that follows the snapshot.
       history.compact(state.snapshot());
     }
-    ControlState next = stateAt(history.snapshot());
-    LogCensus losers = asked.losersTo(next.ancestry().after(history.entries()));
-    if (losers.count() > 0) {
-      throw new LogUnavailableException(LogRebuild.parted(losers, asked.best()));
-    }
-    store(history, asked.highestTerm(), next);
-    if (!hasVoted) {
-      hasVoted = true;
-      startedCold = index() > 0 && asked.where(node -> node.leader() != null).count() == 0;
-      startedUnsure =
-          startedCold
-              && trust != DiskTrust.OWN
-              && asked.where(node -> node.trust() == DiskTrust.OWN).count() < 2;
-    }
-    voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
-    return self;
-  }
-
-  private ControlState stateAt(LogSnapshot snapshot) {
+    LogSnapshot snapshot = history.snapshot();
     return state.at().equals(snapshot.at()) ? state : new ControlState(kinds, snapshot);
   }
 
-  private void store(LogHistory history, int term, ControlState next) {
+  /** Begins to vote with this log, and is sure of its disk from then on. */
+  String vote(int mine, LogHistory history, int term) {
+    return vote(mine, history, term, prepare(history));
+  }
+
+  private String vote(int mine, LogHistory history, int term, ControlState next) {
+    if (mine != attempt) {
+      throw new LogUnavailableException("it began to join again meanwhile");
+    }
     try {
       storage.replace(history, term);
+      if (!next.at().equals(state.at())) {
+        accept();
+        state = next;
+      }
+      disk.seal();
     } catch (IOException e) {
       diskFailed(e);
       throw new LogUnavailableException("it cannot write to its disk: " + diskFailure);
     }
     diskFailure = null;
     owedIndex = 0;
-    if (!next.at().equals(state.at())) {
-      accept();
-      state = next;
-    }
+    sure = true;
+    parted = false;
+    hasVoted = true;
+    haltedFor = null;
+    voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
+    rejoinUnlessLed();
+    return self;
   }
 
-  /** Stops voting, and returns the try for which {@link #halt halted} members wait. */
+  /** Halts, and returns the try for which the other halted members wait. */
   int beginRebuild() {
+    giveUpProof();
+    haltedFor = null;
     rebuildAttempt = stepOut();
     return rebuildAttempt;
   }
 
-  /**
-   * Stops voting, and no longer trusts its disk. So it joins again only once both others answer
-   * that they are not rebuilding, even if it restarts meanwhile.
-   */
-  private CompletableFuture<Boolean> halt() {
-    joinAfter(RETRY_MS);
-    if (trust == DiskTrust.OWN) {
-      try {
-        disk.unseal();
-        storage.replace(storage.history(), 0);
-        trust = DiskTrust.UNSURE;
-      } catch (IOException e) {
-        diskFailed(e);
-        return failedFuture(e);
-      }
+  /** Stops voting. Two members cannot both be sure of the old generation after that. */
+  private CompletableFuture<Boolean> halt(long id) {
+    try {
+      giveUpProof();
+    } catch (LogUnavailableException e) {
+      return failedFuture(e);
     }
+    joinAfter(RETRY_MS);
+    haltedFor = id;
     return completedFuture(true);
   }
 
-  /** Gives up another cluster's log, which joining never does. */
+  private void giveUpProof() {
+    try {
+      sure = false;
+      disk.unseal();
+    } catch (IOException e) {
+      diskFailed(e);
+      throw new LogUnavailableException("it cannot halt: " + diskFailure);
+    }
+  }
+
+  /** The generation has all that this member had at the halt, or the operator has given that up. */
   private CompletableFuture<Boolean> adopt(LogCall.Adopt asked) {
-    LogPosition own = storage.history().last();
-    if (!own.isForeignTo(asked.first()) || own.generation() >= asked.first().generation()) {
+    if (haltedFor == null || haltedFor != asked.halt()) {
       return completedFuture(false);
     }
+    // The others wait while it copies, and begin no further generation.
     int mine = stepOut();
-    return feed.copy(asked.member(), new LogHistory(LogSnapshot.NONE), asked.first())
-        .thenApply(
-            history -> {
-              if (mine == attempt) {
-                store(history, 0, stateAt(history.snapshot()));
-                joinAfter(0);
-              }
-              return true;
-            })
-        .whenComplete((_, failure) -> retryIfFailed(mine, failure));
+    rebuildAttempt = mine;
+    return copyOf(asked.member(), asked.first())
+        .thenApply(history -> vote(mine, history, 0))
+        .whenComplete((_, failure) -> retryIfFailed(mine, failure))
+        .thenApply(_ -> true);
   }
 }

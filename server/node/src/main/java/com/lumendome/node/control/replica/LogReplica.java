@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public abstract class LogReplica implements ControlLog {
   static final int READ_MS = 3_000;
 
+  static final String PARTED =
+      "it has changes that the registrars have lost. Run 'lumen control rebuild' to merge them, or set its folder aside and restart it to drop them";
+
   private record Waiter(long index, CompletableFuture<Long> reached) {}
 
   final String self;
@@ -30,11 +33,12 @@ public abstract class LogReplica implements ControlLog {
   final List<PartKind<?>> kinds;
   volatile ControlState state;
 
-  private final LogCaller caller;
+  final LogCaller caller;
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final List<Waiter> waiters = new ArrayList<>();
   private volatile boolean caughtUp;
   private volatile @Nullable String refusal;
+  private boolean refusedOwnCluster;
   private long fitUntilMs = Long.MIN_VALUE;
 
   LogReplica(String self, LogHost host, List<PartKind<?>> kinds, ControlState state) {
@@ -54,9 +58,9 @@ public abstract class LogReplica implements ControlLog {
     fitUntilMs = host.nowMs() + LogHealth.QUIET_MS;
   }
 
-  /** The first nodes of a new cluster have missed nothing, and only wait for the others. */
+  /** The first nodes of a new cluster on one machine have missed nothing, and only wait for the others. */
   void noteFitIfClusterIsNew() {
-    if (index() == 0 && host.isProvablyNew()) {
+    if (index() == 0 && host.followers().stream().allMatch(host::isBlank)) {
       noteFit();
     }
   }
@@ -150,13 +154,17 @@ public abstract class LogReplica implements ControlLog {
 
   /** The log that is at this position does not continue this copy. */
   void refuse(LogPosition log) {
+    refusedOwnCluster = !log.isForeignTo(state.at());
     refusal =
-        log.isForeignTo(state.at())
-            ? "its data folder is from the cluster %s, and the registrars hold %s. If it was brought from another cluster, set it aside and restart the node. If the registrars are wrong, run 'lumen control rebuild --from %s'"
-                .formatted(clusterId(), log.cluster(), self)
-            : "it has changes that the registrars have lost. Run 'lumen control rebuild --from %s' to keep them, or set its folder aside and restart it to drop them"
-                .formatted(self);
+        refusedOwnCluster
+            ? PARTED
+            : "its data folder is from the cluster %s, and the registrars hold %s. If it was brought from another cluster, set it aside and restart the node. If the registrars are wrong, run 'lumen control rebuild --from %s'"
+                .formatted(clusterId(), log.cluster(), self);
     changed();
+  }
+
+  boolean hasParted() {
+    return refusal != null && refusedOwnCluster;
   }
 
   /** The log has turned out to continue this copy. */

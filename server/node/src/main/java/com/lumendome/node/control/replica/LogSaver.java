@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.history.LogSnapshot;
 import com.lumendome.node.Causes;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
@@ -21,7 +22,7 @@ final class LogSaver {
   /** The snapshot that the file begins with. Null if it must be written anew. */
   private @Nullable LogPosition base;
 
-  private long savedIndex;
+  private LogPosition saved = LogSnapshot.NONE.at();
   private boolean busy;
   private @Nullable String failure;
 
@@ -38,23 +39,23 @@ final class LogSaver {
   void save() {
     LogHistory now = history.get();
     LogPosition start = now.snapshot().at();
-    long index = now.last().index();
-    if (busy || index == savedIndex) {
+    LogPosition last = now.last();
+    if (busy || last.equals(saved)) {
       return;
     }
     busy = true;
-    host.offload(start.equals(base) ? appending(now, index) : rewriting(now))
+    host.offload(start.equals(base) && now.has(saved) ? appending(now, last.index()) : rewriting(now))
         .whenComplete(
             (_, failed) -> {
               failure = failed == null ? null : Causes.describe(failed);
               base = failed == null ? start : null;
-              savedIndex = failed == null ? index : 0;
+              saved = failed == null ? last : LogSnapshot.NONE.at();
               host.after(failed == null ? 0 : RETRY_MS, this::resume);
             });
   }
 
   private LogHost.DiskWork appending(LogHistory now, long index) {
-    List<LoggedChange> more = List.copyOf(now.between(savedIndex, index));
+    List<LoggedChange> more = List.copyOf(now.between(saved.index(), index));
     return () -> {
       disk.append(more);
       disk.sync();

@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.LogChange;
@@ -66,6 +67,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final Runnable afterStep;
   private final Consumer<Throwable> onDiskFailure;
   private final ControlState state;
+  private final Generation generation;
   private final RaftNode node;
   private final Map<Long, Proposal> proposed = new HashMap<>();
   private final Map<String, Long> reachedMs = new HashMap<>();
@@ -85,6 +87,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     this.afterStep = afterStep;
     this.onDiskFailure = onDiskFailure;
     this.state = state;
+    generation = state.generation();
     long electionMs = ELECTION_MS + (long) ELECTION_STEP_MS * host.members().indexOf(self);
     InstantSource fast = () -> Instant.ofEpochMilli(host.nowMs() * SPEED_UP);
     node =
@@ -107,6 +110,10 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
             .setClock(fast.withZone(ZoneOffset.UTC))
             .build();
     node.start();
+  }
+
+  Generation generation() {
+    return generation;
   }
 
   @Nullable String leader() {
@@ -223,7 +230,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    RaftLetter letter = RaftLetter.of(message, storage.history().snapshot().at());
+    RaftLetter letter = RaftLetter.of(message, storage.history().snapshot().at(), generation.epoch());
     String member = target.getId().toString();
     host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
         .thenRun(() -> reachedMs.put(member, host.nowMs()));

@@ -43,10 +43,8 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
 
   public record Rebuild(@Nullable String from, boolean skipSilent) {}
 
-  /**
-   * Tells a member that another has begun a generation at {@code first}, on the operator's word.
-   */
-  public record Adopt(String member, LogPosition first) {
+  /** Tells a member that another has begun a generation at {@code first}, after that halt. */
+  public record Adopt(String member, LogPosition first, long halt) {
     public Adopt {
       Json.requirePresent(member, first);
     }
@@ -69,9 +67,9 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
   public static final LogCall<Rebuild, String> REBUILD =
       new LogCall<>("rebuild", Access.OPERATOR, Rebuild.class, String.class);
 
-  /** Has a member stop voting until the one that asks has ended its rebuild. */
-  public static final LogCall<Boolean, Boolean> HALT =
-      new LogCall<>("halt", Access.REGISTRAR, Boolean.class, Boolean.class);
+  /** Has a member stop voting until the one that asks has ended the rebuild with this id. */
+  public static final LogCall<Long, Boolean> HALT =
+      new LogCall<>("halt", Access.REGISTRAR, Long.class, Boolean.class);
 
   public static final LogCall<Adopt, Boolean> ADOPT =
       new LogCall<>("adopt", Access.REGISTRAR, Adopt.class, Boolean.class);

@@ -95,14 +95,18 @@ public final class LogFeed {
   /**
    * Fetches another node's whole log, at least as far as {@code goal}. What {@code into} has of it
    * already is used, and {@code into} is changed.
+   *
+   * @param uncommitted see {@link LogCall.Feed}
    */
-  public CompletableFuture<LogHistory> copy(String source, LogHistory into, LogPosition goal) {
-    return ask(source, new LogCall.Feed(into.last(), true, 0))
+  public CompletableFuture<LogHistory> copy(String source, LogHistory into, LogPosition goal, boolean uncommitted) {
+    // A member hears of a commit a moment after the leader.
+    int holdMs = into.last().compareTo(goal) < 0 && !uncommitted ? HOLD_MS : 0;
+    return ask(source, new LogCall.Feed(into.last(), uncommitted, holdMs))
         .thenCompose(
             page -> {
               if (page.fit() != FeedPage.Fit.ON_IT) {
                 return download(source, page)
-                    .thenCompose(snapshot -> copy(source, new LogHistory(snapshot), goal));
+                    .thenCompose(snapshot -> copy(source, new LogHistory(snapshot), goal, uncommitted));
               }
               page.entries().forEach(into::put);
               if (into.last().compareTo(goal) >= 0) {
@@ -110,7 +114,7 @@ public final class LogFeed {
               }
               return page.entries().isEmpty()
                   ? failedFuture(new LogUnavailableException(source + " has less than it said"))
-                  : copy(source, into, goal);
+                  : copy(source, into, goal, uncommitted);
             });
   }
 }

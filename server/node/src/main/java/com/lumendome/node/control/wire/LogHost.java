@@ -1,5 +1,6 @@
 package com.lumendome.node.control.wire;
 
+import java.util.stream.Stream;
 import com.lumendome.node.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
@@ -49,13 +50,16 @@ public interface LogHost {
   /** Whether the operator has ever replaced the first group of registrars. */
   boolean groupWasChanged();
 
-  /** Whether the keys and folders prove that no log has run in this cluster. */
-  boolean isProvablyNew();
+  /** Whether that node belongs on this machine, and its folder here holds no copy of the log. */
+  boolean isBlank(String node);
 
-  List<String> origins();
+  /** All other nodes that keep a copy. */
+  List<String> followers();
 
-  List<String> sites();
+  default List<String> everyNode() {
+    return Stream.concat(members().stream(), followers().stream()).toList();
+  }
 
-  /** Completes once {@link #origins} and {@link #sites} are no older than the map in this state. */
+  /** Completes once {@link #followers} are no older than the map in this state. */
   CompletableFuture<Boolean> takeUpMapOf(ControlState state);
 }

@@ -1,5 +1,9 @@
 package com.lumendome.node.control.wire;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import com.lumendome.node.control.history.Ancestry;
+import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.history.LoggedChange;
@@ -24,6 +28,7 @@ import java.util.List;
  * @param base the sender's snapshot, which names its cluster and generation
  * @param index and {@code indexTerm}: the entry that the message is about
  * @param yes whether a vote is granted, or a request for one is sticky
+ * @param epoch of the sender's generation; release 0.6.1 does not say
  */
 public record RaftLetter(
     Kind kind,
@@ -36,7 +41,8 @@ public record RaftLetter(
     long commit,
     long query,
     long flow,
-    List<LoggedChange> entries) {
+    List<LoggedChange> entries,
+    @Nullable Long epoch) {
   public static final String GROUP = "control";
   public static final RaftModelFactory MODELS = new DefaultRaftModelFactory();
 
@@ -63,13 +69,13 @@ public record RaftLetter(
     }
   }
 
-  private record Head(String from, LogPosition base, int term) {
+  private record Head(String from, LogPosition base, long epoch, int term) {
     RaftLetter vote(Kind kind, long index, int indexTerm, boolean yes) {
-      return new RaftLetter(kind, from, base, term, index, indexTerm, yes, 0, 0, 0, List.of());
+      return new RaftLetter(kind, from, base, term, index, indexTerm, yes, 0, 0, 0, List.of(), epoch);
     }
 
     RaftLetter reply(Kind kind, long index, long query, long flow) {
-      return new RaftLetter(kind, from, base, term, index, 0, false, 0, query, flow, List.of());
+      return new RaftLetter(kind, from, base, term, index, 0, false, 0, query, flow, List.of(), epoch);
     }
 
     RaftLetter append(
@@ -83,12 +89,12 @@ public record RaftLetter(
       List<LoggedChange> batch =
           LoggedChange.batch(entries.stream().map(RaftLetter::fromModel).toList());
       return new RaftLetter(
-          kind, from, base, term, index, indexTerm, false, commit, query, flow, batch);
+          kind, from, base, term, index, indexTerm, false, commit, query, flow, batch, epoch);
     }
   }
 
-  public static RaftLetter of(RaftMessage message, LogPosition base) {
-    Head head = new Head(message.getSender().getId().toString(), base, message.getTerm());
+  public static RaftLetter of(RaftMessage message, LogPosition base, long epoch) {
+    Head head = new Head(message.getSender().getId().toString(), base, epoch, message.getTerm());
     return switch (message) {
       case AppendEntriesRequest m ->
           head.append(
@@ -128,6 +134,10 @@ public record RaftLetter(
               List.of());
       default -> throw new IllegalArgumentException("no member sends " + message);
     };
+  }
+
+  public Generation generation() {
+    return new Generation(base.generation(), Objects.requireNonNullElse(epoch, Ancestry.NO_EPOCH));
   }
 
   public RaftMessage message() {

@@ -1,5 +1,7 @@
 package com.lumendome.node.control.history;
 
+import java.util.function.Function;
+import com.lumendome.node.files.RestartWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -27,8 +29,8 @@ class LogFileTest {
 
   private Path sealedFolder() throws IOException {
     Path folder = root.resolve("control");
-    try (LogFile file = new LogFile(folder, "r1", "boot")) {
-      assertThat(file.load().trust()).isEqualTo(DiskTrust.LOST);
+    try (LogFile file = open(folder, "boot")) {
+      assertThat(file.load().sure()).isFalse();
       file.rewrite(new LogHistory(LogSnapshot.NONE), 1);
       file.seal();
       LogHistory history =
@@ -43,8 +45,12 @@ class LogFileTest {
     return folder;
   }
 
-  private static LogDisk.Found load(Path folder, String boot) {
-    return new LogFile(folder, "r1", boot).load();
+  private LogFile open(Path folder, String boot) {
+    return new LogFile(folder, "r1", its -> new RestartWitness(root.resolve("memory"), its, boot));
+  }
+
+  private LogDisk.Found load(Path folder, String boot) {
+    return open(folder, boot).load();
   }
 
   @Test
@@ -55,14 +61,14 @@ class LogFileTest {
     assertThat(found.history().last()).isEqualTo(new LogPosition("c", 1, 5, 77));
     assertThat(found.history().snapshot().members()).containsExactly("r1");
     assertThat(found.term()).isEqualTo(3);
-    assertThat(found.trust()).isEqualTo(DiskTrust.OWN);
-    assertThat(load(folder, "next boot").trust()).isEqualTo(DiskTrust.UNSURE);
+    assertThat(found.sure()).isTrue();
+    assertThat(load(folder, "next boot").sure()).isFalse();
   }
 
   @Test
   void aLogThatIsDeletedWhileOpenConfirmsNothingUntilItIsWrittenAnew() throws IOException {
     Path folder = sealedFolder();
-    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+    try (LogFile file = open(folder, "boot")) {
       LogHistory history = file.load().history();
       file.rewrite(history, 3);
       FileUtils.deleteDirectory(folder.toFile());
@@ -77,25 +83,40 @@ class LogFileTest {
   }
 
   @Test
-  void aCopyThatIsPutBackInPlaceIsNoticed() throws IOException {
+  void anOlderCopyThatIsPutBackInPlaceIsNoticed() throws IOException {
     Path folder = sealedFolder();
     Path backup = root.resolve("backup");
     FileUtils.copyDirectory(folder.toFile(), backup.toFile());
-    assertThat(load(backup, "boot").trust()).isEqualTo(DiskTrust.LOST);
+    assertThat(load(backup, "boot").sure()).isFalse();
+    try (LogFile file = open(folder, "boot")) {
+      file.rewrite(file.load().history(), 4);
+    }
 
     Files.move(backup.resolve("log"), folder.resolve("log"), StandardCopyOption.REPLACE_EXISTING);
-    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.LOST);
+    assertThat(load(folder, "boot").sure()).isFalse();
   }
 
   @Test
-  void aFolderThatWasSetAsideAndIsPutBackIsNotTrusted() throws IOException {
+  void aFolderThatWasSetAsideWhileAnotherWasUsedIsNotTrusted() throws IOException {
     Path folder = sealedFolder();
-    Object sealedAt = Files.getAttribute(folder, "unix:ctime");
-    // The kernel's clock for files has ticks of some milliseconds.
-    while (Files.getAttribute(folder, "unix:ctime").equals(sealedAt)) {
-      Files.move(Files.move(folder, root.resolve("aside")), folder);
+    Files.move(folder, root.resolve("aside"));
+    FileUtils.deleteDirectory(sealedFolder().toFile());
+    Files.move(root.resolve("aside"), folder);
+
+    assertThat(load(folder, "boot").sure()).isFalse();
+  }
+
+  @Test
+  void nothingVouchesForAHaltedMemberOrForAnotherOwner() throws IOException {
+    Path folder = sealedFolder();
+    Function<Path, RestartWitness> same =
+        its -> new RestartWitness(root.resolve("memory"), its, "boot");
+    assertThat(new LogFile(folder, "r2", same).load().sure()).isFalse();
+    try (LogFile file = open(folder, "boot")) {
+      assertThat(file.load().sure()).isTrue();
+      file.unseal();
     }
-    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
+    assertThat(load(folder, "boot").sure()).isFalse();
   }
 
   @Test
@@ -106,7 +127,7 @@ class LogFileTest {
       byte[] damaged = whole.clone();
       damaged[at] ^= (byte) 0x81;
       Files.write(folder.resolve("log"), damaged);
-      assertThat(load(folder, "boot").trust()).as("byte %d", at).isNotEqualTo(DiskTrust.OWN);
+      assertThat(load(folder, "boot").sure()).as("byte %d", at).isFalse();
     }
   }
 
@@ -117,36 +138,34 @@ class LogFileTest {
   void aRollbackInPlaceIsNoticedAndStaysSo() throws IOException {
     Path folder = sealedFolder();
     long earlierBytes;
-    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+    try (LogFile file = open(folder, "boot")) {
       file.rewrite(file.load().history(), 3);
       earlierBytes = Files.size(folder.resolve("log"));
       file.append(entry(6, 88));
       file.sync();
     }
-    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.OWN);
+    assertThat(load(folder, "boot").sure()).isTrue();
     try (FileChannel log = FileChannel.open(folder.resolve("log"), StandardOpenOption.WRITE)) {
       log.truncate(earlierBytes);
     }
 
-    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+    try (LogFile file = open(folder, "boot")) {
       LogDisk.Found found = file.load();
-      assertThat(found.trust()).isEqualTo(DiskTrust.UNSURE);
+      assertThat(found.sure()).isFalse();
       file.rewrite(found.history(), 3);
     }
-    assertThat(load(folder, "boot").trust()).isEqualTo(DiskTrust.UNSURE);
+    assertThat(load(folder, "boot").sure()).isFalse();
   }
 
   @Test
   void aNoteOfTheLogsLengthThatWasDeletedIsWrittenAgain() throws IOException {
     Path folder = sealedFolder();
-    try (LogFile file = new LogFile(folder, "r1", "boot")) {
+    try (LogFile file = open(folder, "boot")) {
       file.rewrite(file.load().history(), 3);
-      Path note = new SyncWitness(folder).file();
-      String text = Files.readString(note).strip();
-      Files.delete(note);
-
+      FileUtils.deleteDirectory(root.resolve("memory").toFile());
+      assertThat(load(folder, "boot").sure()).isFalse();
       file.probe();
-      assertThat(note).content().startsWith(text);
+      assertThat(load(folder, "boot").sure()).isTrue();
     }
   }
 
@@ -160,7 +179,7 @@ class LogFileTest {
 
     public static void main(String[] args) throws IOException {
       Path filler = Path.of(args[0], "filler");
-      try (LogFile file = new LogFile(Path.of(args[0], "control"), "r1", "boot")) {
+      try (LogFile file = new LogFile(Path.of(args[0], "control"), "r1")) {
         file.lock();
         file.probe();
         assertThatIOException().isThrownBy(() -> Files.write(filler, new byte[2 << 20]));

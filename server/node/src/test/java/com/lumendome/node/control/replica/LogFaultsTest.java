@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Tally;
-import com.lumendome.node.control.history.DiskTrust;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -103,15 +102,10 @@ class LogFaultsTest {
         case 4 -> world.separate(id, LogWorld.MEMBERS);
         case 5 -> world.cut(id, any(LogWorld.ALL));
         case 6 -> spoil(id, new SimulatedDisk());
-        case 7 ->
-            spoil(
-                id,
-                backups
-                    .getOrDefault(id, disk)
-                    .backup(random.nextBoolean() ? DiskTrust.LOST : DiskTrust.UNSURE));
+        case 7 -> spoil(id, backups.getOrDefault(id, disk).backup());
         case 8 ->
             LogWorld.ALL.forEach(
-                each -> backups.put(each, world.disks.get(each).backup(DiskTrust.UNSURE)));
+                each -> backups.put(each, world.disks.get(each).backup()));
         case 9 -> {
           if (random.nextInt(4) == 0) {
             LogWorld.ALL.forEach(this::reboot);
@@ -132,7 +126,7 @@ class LogFaultsTest {
     /** One member at a time has an old or empty disk. */
     private void spoil(String id, SimulatedDisk disk) {
       if (LogWorld.MEMBERS.contains(id)) {
-        if (!id.equals(lastSpoiled) && world.disks.get(lastSpoiled).trust() != DiskTrust.OWN) {
+        if (!id.equals(lastSpoiled) && !world.disks.get(lastSpoiled).isSure()) {
           return;
         }
         lastSpoiled = id;

@@ -105,7 +105,7 @@ class LogReadinessTest {
   @Test
   void theNodesOfANewClusterCanBeStartedOneAtATime() {
     world = new LogWorld(1);
-    world.provablyNew = true;
+    world.oneMachine = true;
     for (String id : List.of("o1", "r1", "r2", "r3")) {
       world.start(id);
       awaitAllReady();
@@ -113,20 +113,4 @@ class LogReadinessTest {
     }
   }
 
-  @Test
-  void theFirstUpgradedMemberIsReadyOnlyIfTheLogCanBeginWithTheSecond() {
-    world = new LogWorld(1);
-    world.withoutLog.addAll(List.of("r2", "r3", "o1", "s1"));
-    world.start("r1");
-    assertForTenSecondsThatAllAreReadyBut("r1");
-    assertThat(world.log("r1").health().trouble()).contains("s2");
-
-    world.withoutLog.addAll(FOLLOWERS);
-    awaitAllReady();
-    assertForTenSecondsThatAllAreReadyBut();
-    world.start("r2");
-    awaitAllReady();
-    assertForTenSecondsThatAllAreReadyBut();
-    assertThat(world.log("r1").caughtUp()).isTrue();
-  }
 }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.node.control.ChangeId;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Tally;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.tickets.AccessChange;
@@ -49,7 +48,7 @@ class LogRestoreFaultsTest {
         seed -> {
           Story story = new Story(seed, folderOfKeys);
           // Nothing can notice a restore of running machines, with their memory.
-          story.restoresSeenAs = List.of(DiskTrust.UNSURE, DiskTrust.LOST);
+          story.restoresWithMemory = List.of(false, false);
           SimulatedKeys keys = new SimulatedKeys(story.world);
           story.play(
               () -> {
@@ -88,7 +87,7 @@ class LogRestoreFaultsTest {
     private final RestoreHistory history = new RestoreHistory();
     private final List<Map<String, SimulatedDisk>> backups = new ArrayList<>();
     private final List<Runnable> lateTries = new ArrayList<>();
-    private List<DiskTrust> restoresSeenAs = List.of(DiskTrust.values());
+    private List<Boolean> restoresWithMemory = List.of(true, false, false);
     private long lastNumber;
     private int groups;
 
@@ -161,7 +160,12 @@ class LogRestoreFaultsTest {
           "o1",
           () ->
               history.revoked(
-                  viewer, tickets.revoke(viewer) instanceof Outcome.Committed ? commit() : 0));
+                  viewer,
+                  switch (tickets.revoke(viewer)) {
+                    case Outcome.Committed _ -> commit();
+                    case Outcome.NotCommitted _ -> RestoreHistory.NEVER;
+                    default -> 0;
+                  }));
     }
 
     /** A command whose second try, through another node, may come much later. */
@@ -184,7 +188,7 @@ class LogRestoreFaultsTest {
     }
 
     private void backUp() {
-      backups.add(world.backUp(nodes(), DiskTrust.OWN));
+      backups.add(world.backUpWithMemory(nodes()));
     }
 
     private void cutOff(String member) {
@@ -210,12 +214,12 @@ class LogRestoreFaultsTest {
       if (backups.isEmpty()) {
         return;
       }
-      DiskTrust seenAs = any(restoresSeenAs);
+      boolean withMemory = any(restoresWithMemory);
       Map<String, SimulatedDisk> some = new TreeMap<>(any(backups));
-      if (seenAs != DiskTrust.OWN && random.nextInt(3) > 0) {
+      if (!withMemory && random.nextInt(3) > 0) {
         some.keySet().removeIf(id -> random.nextInt(10) < (world.members.contains(id) ? 1 : 7));
       }
-      some.replaceAll((_, disk) -> disk.backup(seenAs == DiskTrust.OWN ? disk.trust() : seenAs));
+      some.replaceAll((_, disk) -> withMemory ? disk : disk.backup());
       stopAll();
       world.restore(some);
       history.owesOnly(held());
@@ -236,9 +240,14 @@ class LogRestoreFaultsTest {
     /** The operator's word to drop changes also gives up the backups that have them. */
     private void rebuild(LogCall.Rebuild asked) {
       if (world.isUp(world.members.getFirst())) {
+        boolean asksForMerge =
+            nodes().stream()
+                .filter(world::isUp)
+                .anyMatch(id -> String.valueOf(world.log(id).health().trouble()).contains("merge"));
+        history.mayMerge |= asked.from() != null || asksForMerge;
         CompletableFuture<String> done = world.beginRebuild(asked);
         world.runUntil(90_000, done::isDone);
-        if (asked.from() != null) {
+        if (asked.from() != null || asksForMerge) {
           history.owesOnly(Set.of());
           backups.clear();
         }

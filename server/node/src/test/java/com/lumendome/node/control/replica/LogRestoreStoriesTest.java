@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Outcome;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogFile;
 import com.lumendome.node.control.wire.LogCall;
@@ -42,15 +41,14 @@ class LogRestoreStoriesTest {
 
   @Test
   void restoredMembersThatStartFirstWaitForTheFollowers() {
-    Map<String, SimulatedDisk> files = world.backUp(MEMBERS, DiskTrust.LOST);
+    Map<String, SimulatedDisk> files = world.backUp(MEMBERS);
     commitAndStopAll(1);
     world.restore(files);
     MEMBERS.forEach(world::start);
     world.run(10_000);
-    FOLLOWERS.forEach(world::start);
-    world.assertLogIsDown();
+    assertThat(MEMBERS).noneMatch(id -> world.log(id).health().hearsLeader());
 
-    world.rebuild(FROM_THE_BEST);
+    FOLLOWERS.forEach(world::start);
     world.assertAllHave(1L);
   }
 
@@ -117,7 +115,7 @@ class LogRestoreStoriesTest {
   void aSiteKeepsWhatRestoredImagesLackThroughSnapshotsAndAChangeOfTheGroup() {
     world.run(100);
     Map<String, SimulatedDisk> images =
-        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"), DiskTrust.UNSURE);
+        world.backUpWithMemory(List.of("r1", "r2", "r3", "o1", "s2"));
     commitAndStopAll(1);
     world.restore(images);
     images.keySet().forEach(world::start);
@@ -131,8 +129,7 @@ class LogRestoreStoriesTest {
     world.members = List.of("r4", "r5", "r6");
     List.of("r4", "r5", "r6", "o1", "s1", "s2").forEach(world::start);
     world.assertLogIsDown();
-    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST))
-        .hasMessageContaining("lacks confirmed changes of s1");
+    assertThat(world.log("r4").health().trouble()).contains("lacks confirmed changes of s1");
     world.rebuild(FROM_S1);
     world.assertAllHave(1L);
   }
@@ -141,7 +138,7 @@ class LogRestoreStoriesTest {
   void aSiteThatIsCutOffConfirmsNoIndexThatARestoredLogUsesAgain() {
     world.run(100);
     Map<String, SimulatedDisk> images =
-        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"), DiskTrust.UNSURE);
+        world.backUpWithMemory(List.of("r1", "r2", "r3", "o1", "s2"));
     LongStream.range(0, 5).forEach(world::commit);
     world.run(100);
     world.separate("s1", ALL);
@@ -159,7 +156,7 @@ class LogRestoreStoriesTest {
   void aRebuildFromOneSiteKeepsWhatAnothersCopyAddsToIt() {
     world.run(100);
     Map<String, SimulatedDisk> images =
-        world.backUp(List.of("r1", "r2", "r3", "o1"), DiskTrust.UNSURE);
+        world.backUpWithMemory(List.of("r1", "r2", "r3", "o1"));
     world.commit(1);
     world.run(100);
     world.kill("s1");
@@ -179,7 +176,7 @@ class LogRestoreStoriesTest {
     SimulatedTickets tickets = new SimulatedTickets(world, SimulatedTickets.keysIn(folder));
     tickets.revoke("ann").orThrow();
     world.run(100);
-    Map<String, SimulatedDisk> backup = world.backUp(ALL, DiskTrust.UNSURE);
+    Map<String, SimulatedDisk> backup = world.backUp(ALL);
     world.restartAllFrom(backup);
     TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
     world.restartAllFrom(backup);
@@ -192,8 +189,8 @@ class LogRestoreStoriesTest {
   @Test
   void oneMembersDiskFromAnAbandonedRestoreDoesNotReplaceTheLog() {
     world.run(100);
-    Map<String, SimulatedDisk> originals = world.backUp(ALL, DiskTrust.OWN);
-    world.restartAllFrom(world.backUp(ALL, DiskTrust.LOST));
+    Map<String, SimulatedDisk> originals = world.backUpWithMemory(ALL);
+    world.restartAllFrom(world.backUp(ALL));
     SimulatedDisk abandoned = world.disks.get("r1");
     world.restartAllFrom(originals);
     world.commit(1);
@@ -201,17 +198,17 @@ class LogRestoreStoriesTest {
     world.run(10_000);
 
     assertThat(world.numbers("r2")).containsExactly(1L);
-    assertThat(world.log("r1").health().trouble()).contains("have parted");
+    assertThat(world.log("r1").health().trouble()).contains("lumen control rebuild");
   }
 
-  /** As copied files, as an image, or as the originals after a move that was taken back. */
+  /** As files or images, or as the originals after a move that was taken back. */
   @ParameterizedTest
-  @EnumSource
-  void aRevocationEndsATicketWhoseSaleARestoreHasLost(DiskTrust seenAs, @TempDir Path folder)
+  @ValueSource(booleans = {false, true})
+  void aRevocationEndsATicketWhoseSaleARestoreHasLost(boolean witnessed, @TempDir Path folder)
       throws IOException {
     SimulatedTickets tickets = new SimulatedTickets(world, SimulatedTickets.keysIn(folder));
     world.run(100);
-    Map<String, SimulatedDisk> backup = world.backUp(ALL, seenAs);
+    Map<String, SimulatedDisk> backup = witnessed ? world.backUpWithMemory(ALL) : world.backUp(ALL);
     world.restartAllFrom(backup);
     LongStream.range(0, 5).forEach(world::commit);
     TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
@@ -236,7 +233,7 @@ class LogRestoreStoriesTest {
     world.assertAllHave();
     assertThat(MEMBERS).noneMatch(id -> world.log(id).startedCold());
 
-    world.restartAllFrom(world.backUp(ALL, DiskTrust.UNSURE));
+    world.restartAllFrom(world.backUpWithMemory(ALL));
     assertThat(MEMBERS).filteredOn(id -> world.log(id).startedCold()).hasSizeGreaterThan(1);
   }
 
@@ -250,7 +247,7 @@ class LogRestoreStoriesTest {
         new GZIPInputStream(getClass().getResourceAsStream("/released-0.6.0/long-log.gz"))) {
       Files.copy(in, folder.resolve("log"));
     }
-    LogDisk.Found found = new LogFile(folder, "", "").load();
+    LogDisk.Found found = new LogFile(folder, "").load();
     world = new LogWorld(1);
     world.members = found.history().snapshot().members();
     for (String member : world.members) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Tally;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.wire.LogCall;
 import java.util.ArrayList;
@@ -143,10 +142,9 @@ class LogStoriesTest {
   }
 
   /** It and the member that missed the change would be a majority without the change. */
-  @ParameterizedTest
-  @EnumSource(names = {"LOST", "UNSURE"})
-  void aRolledBackMemberDoesNotVoteUntilItHasHeardBothOthers(DiskTrust seenAs) {
-    SimulatedDisk backup = world.disks.get("r1").backup(seenAs);
+  @Test
+  void aRolledBackMemberDoesNotVoteUntilItHasHeardBothOthers() {
+    SimulatedDisk backup = world.disks.get("r1").backup();
     world.kill("r3");
     world.commit(1);
     world.kill("r2");
@@ -163,7 +161,7 @@ class LogStoriesTest {
   }
 
   @Test
-  void twoLostDisksNeedARebuildWhichKeepsTheIdAndNumbersOn() {
+  void twoLostDisksNeedEveryNodeOrTheOperatorAndKeepTheIdAndNumbersOn() {
     String cluster = world.log("o1").clusterId();
     assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("works");
     world.kill("r3");
@@ -171,16 +169,18 @@ class LogStoriesTest {
     world.run(100);
     world.restartOn("r1", new SimulatedDisk());
     world.restartOn("r2", new SimulatedDisk());
+
     world.assertLogIsDown();
-    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("start r3");
+    assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("r3 did not");
+    world.kill("s2");
     world.start("r3");
     world.assertLogIsDown();
-    assertThat(world.log("r1").health().trouble()).contains("lumen control rebuild");
-    world.kill("s2");
+    assertThat(world.log("r1").health().trouble())
+        .contains("waits for s2", "lumen control rebuild --skip-silent");
     assertThatThrownBy(() -> world.rebuild(FROM_THE_BEST)).hasMessageContaining("s2 did not");
-
     world.rebuild(new LogCall.Rebuild(null, true));
     world.start("s2");
+
     assertThat(world.commit(2)).isGreaterThan(index + LogPosition.GENERATION / 2);
     world.assertAllHave(1L, 2L);
     assertThat(world.log("r2").clusterId()).isEqualTo(cluster);
@@ -197,21 +197,23 @@ class LogStoriesTest {
       world.restartOn(id, new SimulatedDisk());
     }
     world.assertLogIsDown();
-    assertThat(world.log("r1").health().trouble()).contains("s2 may hold one");
+    assertThat(world.log("r1").health().trouble()).contains("s2. To start without them");
 
     world.heal();
-    world.assertLogIsDown();
-    world.rebuild(FROM_THE_BEST);
+    if (emptied.containsAll(MEMBERS)) {
+      world.assertLogIsDown();
+      world.rebuild(FROM_THE_BEST);
+    }
     world.assertAllHave(1L);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void withASilentNodeALogIsFoundedByNewKeysOrTheOperatorsWord(boolean newKeys) {
+  void withASilentNodeALogIsFoundedOnOneMachineOrByTheOperatorsWord(boolean oneMachine) {
     world = new LogWorld(1);
-    world.provablyNew = newKeys;
+    world.oneMachine = oneMachine;
     List.of("r1", "r2", "r3", "o1", "s1").forEach(world::start);
-    if (!newKeys) {
+    if (!oneMachine) {
       world.assertLogIsDown();
       world.rebuild(new LogCall.Rebuild(null, true));
     }
@@ -238,7 +240,7 @@ class LogStoriesTest {
   void aWholeClusterThatIsRestoredComesBackByItselfAndUsesNoIndexAgain() {
     world.commit(1);
     Map<String, SimulatedDisk> backups = new HashMap<>();
-    ALL.forEach(id -> backups.put(id, world.disks.get(id).backup(DiskTrust.LOST)));
+    ALL.forEach(id -> backups.put(id, world.disks.get(id).backup()));
     LongStream.range(2, 9).forEach(world::commit);
     long used = world.commit(9);
     ALL.forEach(id -> world.restartOn(id, backups.get(id)));
@@ -249,14 +251,14 @@ class LogStoriesTest {
   @Test
   void followersNoticeARollbackThatEveryMemberMissed() {
     Map<String, SimulatedDisk> images = new HashMap<>();
-    MEMBERS.forEach(id -> images.put(id, world.disks.get(id).backup(DiskTrust.OWN)));
+    MEMBERS.forEach(id -> images.put(id, world.disks.get(id).withMemory()));
     world.commit(1);
     world.commit(2);
     world.run(100);
     MEMBERS.forEach(id -> world.restartOn(id, images.get(id)));
     world.assertLogIsDown();
     assertThat(world.log("s1").caughtUp()).isFalse();
-    assertThat(world.log("s1").health().trouble()).contains("rebuild --from s1");
+    assertThat(world.log("s1").health().trouble()).contains("lumen control rebuild");
 
     world.rebuild(new LogCall.Rebuild("s1", false));
     world.assertAllHave(1L, 2L);
@@ -272,7 +274,7 @@ class LogStoriesTest {
       group.forEach(
           id ->
               world.restartOn(
-                  id, world.disks.getOrDefault(id, new SimulatedDisk()).backup(DiskTrust.LOST)));
+                  id, world.disks.getOrDefault(id, new SimulatedDisk()).backup()));
       FOLLOWERS.forEach(world::start);
       world.run(3_000);
     }
@@ -286,7 +288,7 @@ class LogStoriesTest {
     LogWorld other = LogWorld.founded(2);
     LongStream.range(90, 99).forEach(number -> other.propose("o1", number));
     other.run(100);
-    world.restartOn(id, other.disks.get(id).backup(DiskTrust.LOST));
+    world.restartOn(id, other.disks.get(id).backup());
     world.run(5_000);
     world.commit(1);
 

@@ -1,5 +1,9 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.history.LogChange;
+import com.lumendome.node.control.history.LoggedChange;
+import com.lumendome.node.control.history.LogSnapshot;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.Causes;
@@ -9,7 +13,6 @@ import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.Tally;
 import com.lumendome.node.control.history.ControlState;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
@@ -48,11 +51,11 @@ final class LogWorld {
   final Random random;
   final Map<String, SimulatedDisk> disks = new HashMap<>();
 
-  /** Until they are started, these answer as release 0.5.0 does, which has no log. */
-  final Set<String> withoutLog = new HashSet<>();
 
   List<String> members = MEMBERS;
-  boolean provablyNew;
+
+  /** Whether all nodes see each other's folders. */
+  boolean oneMachine;
 
   /**
    * Whether members that start from now on know the sites only from the map in a copy of the log.
@@ -97,17 +100,37 @@ final class LogWorld {
     return world;
   }
 
-  /** Each node's disk, as it shows once it is put back. */
-  Map<String, SimulatedDisk> backUp(List<String> ids, DiskTrust seenAs) {
+  /** The same with a log that release 0.6.1 began, and that has not passed the gate. */
+  static LogWorld beforeGate(long seed) throws IOException {
+    LogWorld world = new LogWorld(seed);
+    LogHistory history = new LogHistory(LogSnapshot.NONE);
+    history.put(new LoggedChange(1, 1, new LogChange(7, 0, "", "r1,r2,r3".getBytes(UTF_8))));
+    for (String member : MEMBERS) {
+      world.disks.put(member, new SimulatedDisk());
+      world.disks.get(member).rewrite(history, 1);
+      world.disks.get(member).seal();
+    }
+    ALL.forEach(world::start);
+    world.assertAllHave();
+    return world;
+  }
+
+  Map<String, SimulatedDisk> backUp(List<String> ids) {
+    Map<String, SimulatedDisk> backups = backUpWithMemory(ids);
+    backups.replaceAll((_, disk) -> disk.backup());
+    return backups;
+  }
+
+  Map<String, SimulatedDisk> backUpWithMemory(List<String> ids) {
     Map<String, SimulatedDisk> backups = new TreeMap<>();
-    ids.forEach(id -> backups.put(id, disks.get(id).backup(seenAs)));
+    ids.forEach(id -> backups.put(id, disks.get(id).withMemory()));
     return backups;
   }
 
   /** Stops those nodes, and puts copies of the backups in place. */
   void restore(Map<String, SimulatedDisk> backups) {
     backups.keySet().forEach(this::kill);
-    backups.forEach((id, backup) -> disks.put(id, backup.backup(backup.trust())));
+    backups.forEach((id, backup) -> disks.put(id, backup.withMemory()));
   }
 
   void restartAllFrom(Map<String, SimulatedDisk> backup) {
@@ -202,6 +225,29 @@ final class LogWorld {
     return state.part(Tally.KIND).numbers;
   }
 
+  /** With every entry, committed or not. */
+  ControlState stateOnDisk(String id) {
+    return ControlState.after(KINDS, disks.get(id).load().history());
+  }
+
+  /** Whether each would have the other's answer now. */
+  boolean areInTouch(String one, String other) {
+    return Stream.of(List.of(one, other), List.of(other, one))
+        .allMatch(
+            way ->
+                isUp(way.getFirst())
+                    && running.get(way.getFirst()).pausedUntilMs <= nowMs
+                    && !mute.contains(way.getFirst())
+                    && !cuts.contains(way)
+                    && !firewalled.contains(way));
+  }
+
+  /** The machines lose power, and stay down. */
+  void cutPower(List<String> ids) {
+    ids.forEach(this::kill);
+    ids.forEach(id -> disks.get(id).losePower());
+  }
+
   String leader() {
     return members.stream()
         .filter(id -> isUp(id) && log(id).health().leads())
@@ -262,9 +308,9 @@ final class LogWorld {
     return finish(beginRebuild(asked));
   }
 
-  /** The operator reaches the first member, whatever is cut. */
+  /** The operator reaches the first member that runs, whatever is cut. */
   CompletableFuture<String> beginRebuild(LogCall.Rebuild asked) {
-    Run first = running.get(members.getFirst());
+    Run first = running.get(members.stream().filter(this::isUp).findFirst().orElseThrow());
     return first.submit(
         () -> first.handlers.get(LogCall.REBUILD).apply(asked).thenApply(String.class::cast));
   }
@@ -361,9 +407,7 @@ final class LogWorld {
                               answer.complete(call.answer().cast(value));
                             } else {
                               answer.completeExceptionally(
-                                  failure instanceof HttpError error && error.status() == 404
-                                      ? error
-                                      : new HttpError(503, Causes.describe(failure)));
+                                  new HttpError(503, Causes.describe(failure)));
                             }
                           }));
       carry(
@@ -372,11 +416,7 @@ final class LogWorld {
           () -> {
             Run target = running.get(node);
             if (target == null) {
-              reply.accept(
-                  null,
-                  withoutLog.contains(node)
-                      ? new HttpError(404, "no such path")
-                      : new IOException("cannot connect"));
+              reply.accept(null, new IOException("cannot connect"));
             } else {
               target.after(0, () -> target.handlers.get(call).apply(question).whenComplete(reply));
             }
@@ -421,18 +461,14 @@ final class LogWorld {
     }
 
     @Override
-    public boolean isProvablyNew() {
-      return provablyNew;
+    public boolean isBlank(String node) {
+      return oneMachine && (!disks.containsKey(node) || stateOnDisk(node).index() == 0);
     }
 
-    @Override
-    public List<String> origins() {
-      return FOLLOWERS.subList(0, 1);
-    }
 
     @Override
-    public List<String> sites() {
-      return knowsSites ? FOLLOWERS.subList(1, 3) : List.of();
+    public List<String> followers() {
+      return knowsSites ? FOLLOWERS : FOLLOWERS.subList(0, 1);
     }
 
     @Override

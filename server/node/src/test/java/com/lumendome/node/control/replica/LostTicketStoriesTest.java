@@ -1,5 +1,12 @@
 package com.lumendome.node.control.replica;
 
+import java.util.Optional;
+import com.lumendome.node.tickets.RevocationKey;
+import com.lumendome.node.tickets.AccessChange;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.keys.Ticket;
+import com.lumendome.node.keys.Keys;
 import static com.lumendome.node.control.replica.LogWorld.ALL;
 import static com.lumendome.node.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,14 +15,11 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import com.lumendome.media.Digest;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
-import com.lumendome.node.tickets.OriginReleases;
 import com.lumendome.node.tickets.TicketJudge;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -37,16 +41,21 @@ class LostTicketStoriesTest {
   private static final Showing GALA =
       new Showing("gala", Digest.ZERO.toString(), 5_000, "o1", 0, false);
 
-  private final LogWorld world = LogWorld.founded(1);
+  private static final Ticket.Extras OF_GALA =
+      new Ticket.Extras("", GALA.name(), GALA.startMs(), Optional.empty());
+
+  private LogWorld world = LogWorld.founded(1);
+  private Keys keys;
   private SimulatedTickets tickets;
 
   @BeforeEach
   void makeKeys(@TempDir Path folder) throws IOException {
-    tickets = new SimulatedTickets(world, SimulatedTickets.keysIn(folder));
+    keys = SimulatedTickets.keysIn(folder);
+    tickets = new SimulatedTickets(world, keys);
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 8"})
+  @CsvSource({"1, 1", "3, 7"})
   void revocationsInTheBackupDoNotEndItThoughLaterOnesAreLost(int kept, int lost) {
     revokeInEpochs(kept);
     Map<String, SimulatedDisk> backup = reboot();
@@ -63,56 +72,80 @@ class LostTicketStoriesTest {
   }
 
   @Test
-  void oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade() {
+  void anAdvanceTicketOfTheLastReleasePlaysPastTheGateUntilItIsRevoked() throws IOException {
+    beginBeforeGate();
+    TicketJudge.Admitted revoked = tickets.sellInEpoch("ann", Ticket.Extras.NONE);
     tickets.revoke("ann").orThrow();
-    Map<String, SimulatedDisk> backup = reboot();
-    LongStream.range(0, 9).forEach(world::commit);
-    TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
+    commit(log -> Showings.schedule(log, GALA, Instant.EPOCH));
+    TicketJudge.Admitted ticket = tickets.sellInEpoch("ann", Ticket.Extras.NONE);
+    TicketJudge.Admitted forGala = tickets.sellInEpoch("bob", OF_GALA);
+    TicketJudge.Admitted ofThisRelease = tickets.sellFor(GALA);
+    commit(FormatGate::pass);
+    reboot();
 
-    world.restartAllFrom(backup);
-    upgradeOrigin();
-    assertThat(tickets.show("s1", ticket)).isEmpty();
+    assertThat(tickets.show("s1", revoked)).contains(Denial.Kind.TICKET);
+    assertThat(List.of(ticket, forGala, ofThisRelease))
+        .allMatch(it -> tickets.show("s1", it).isEmpty());
+    commit(log -> Showings.cancel(log, "gala"));
+    commit(log -> Showings.schedule(log, GALA, Instant.EPOCH));
+    assertThat(tickets.show("s1", forGala)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s1", ofThisRelease)).contains(Denial.Kind.TICKET);
     revokeInEpochs(1);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
-    assertThat(OriginReleases.noteUpgrade(world.log("o1"), "o1")).isEmpty();
   }
 
-  @Test
-  void anOriginMayGoBackToTheLastReleaseAgainAndAgain() {
-    OriginReleases seen = new OriginReleases();
-    List<TicketJudge.Admitted> sold = new ArrayList<>();
-    upgradeOrigin();
-    for (String viewer : List.of("ann", "bob")) {
-      reboot();
-      putOriginBack(seen);
-      world.finish(world.log("s1").await(tickets.revoke(viewer).orThrow().index()));
-      sold.add(tickets.sellWithoutEpochs(viewer));
-      assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
-
-      upgradeOrigin();
-      assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
-      assertThat(seen.noteReturns(world.log("s1").part(AccessState.KIND))).isEmpty();
-    }
-    revokeInEpochs(1);
-    assertThat(tickets.show("s1", sold.getFirst())).contains(Denial.Kind.TICKET);
-  }
-
-  /** The log passes the lost ticket's index before the return, or after it. */
+  /** The restored log passes the lost ticket's index before the revocation, or after it. */
   @ParameterizedTest
   @ValueSource(ints = {20, 0})
-  void aRevokedOneStaysEndedWhileItsOriginIsBack(int changesBefore) {
+  void aLostOneWithoutEpochsEndsWithTheNextRevocation(int changesBefore) throws IOException {
+    beginBeforeGate();
+    tickets.revoke("ann").orThrow();
     Map<String, SimulatedDisk> backup = reboot();
     LongStream.range(0, 15).forEach(world::commit);
     TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
     world.restartAllFrom(backup);
-    upgradeOrigin();
-    revokeInEpochs(1);
+    commit(FormatGate::pass);
+    assertThat(tickets.show("s1", ticket)).isEmpty();
 
     LongStream.range(0, changesBefore).forEach(world::commit);
-    putOriginBack(new OriginReleases());
+    commit(new AccessChange.Revocation(List.of(RevocationKey.of("ann")))::proposeTo);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
-    upgradeOrigin();
     LongStream.range(0, 20).forEach(world::commit);
+    assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
+  }
+
+  /** Nothing notes an origin's release any more, so nothing can be late. */
+  @Test
+  void beforeTheGateAnOriginMayGoBackToAnEarlierReleaseAgainAndAgain() throws IOException {
+    beginBeforeGate();
+    List<TicketJudge.Admitted> sold = new ArrayList<>();
+    for (String viewer : List.of("ann", "bob")) {
+      reboot();
+      world.finish(world.log("s1").await(tickets.revoke(viewer).orThrow().index()));
+      sold.add(tickets.sell(viewer).orElseThrow());
+      sold.add(tickets.sellWithoutEpochs(viewer));
+      sold.add(tickets.sellInEpoch(viewer, Ticket.Extras.NONE));
+      assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
+    }
+    commit(FormatGate::pass);
+    assertThat(sold).allMatch(ticket -> tickets.show("s1", ticket).isEmpty());
+    revokeInEpochs(1);
+    assertThat(sold.subList(0, 3)).allMatch(ticket -> tickets.show("s1", ticket).isPresent());
+  }
+
+  @Test
+  void aRevocationThatWasDroppedBeforeItsSaleDoesNotEndItOnceARestoreBringsThatBack() {
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    Map<String, SimulatedDisk> backup = world.backUp(ALL);
+    for (int hour = 0; world.log("s1").part(AccessState.KIND).revocations() > 0; hour++) {
+      commit(new AccessChange.HourPassed(hour, Long.MAX_VALUE)::proposeTo);
+    }
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    world.restartAllFrom(backup);
+
+    assertThat(tickets.show("s1", ticket)).isEmpty();
+    revokeInEpochs(1);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
   }
 
@@ -133,20 +166,19 @@ class LostTicketStoriesTest {
 
   @Test
   void membersThatOnlyRestartedKnowThatNothingIsLost() {
-    world.restartAllFrom(world.backUp(ALL, DiskTrust.OWN));
-    assertThat(MEMBERS).noneMatch(id -> world.log(id).startedUnsure());
+    world.restartAllFrom(world.backUpWithMemory(ALL));
+    assertThat(world.log("o1").index()).isLessThan(LogPosition.GENERATION);
 
     reboot();
-    assertThat(MEMBERS).filteredOn(id -> world.log(id).startedUnsure()).hasSizeGreaterThan(1);
+    assertThat(world.log("o1").index()).isGreaterThan(LogPosition.GENERATION);
   }
 
   @Test
-  @KnownBug(journal = "restored-images-pass-silent-node", failsWith = "the revoked ticket")
   void restoredImagesDoNotUndoARevocationThatOnlyASilentSiteHas() {
     TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
     world.run(100);
     Map<String, SimulatedDisk> images =
-        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"), DiskTrust.UNSURE);
+        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"));
     tickets.revoke("ann").orThrow();
     world.run(100);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
@@ -158,39 +190,9 @@ class LostTicketStoriesTest {
     assertThat(tickets.show("s2", ticket)).as("the revoked ticket").isPresent();
   }
 
-  @Test
-  @KnownBug(journal = "revoke-misses-lost-old-ticket", failsWith = "the revoked ticket")
-  void oneOfTheLastReleaseEndsWithARevocationBeforeItsOriginsUpgrade() {
-    Map<String, SimulatedDisk> backup = reboot();
-    LongStream.range(0, 9).forEach(world::commit);
-    TicketJudge.Admitted ticket = tickets.sellWithoutEpochs("ann");
-
-    world.restartAllFrom(backup);
-    revokeInEpochs(1);
-    LongStream.range(0, 9).forEach(world::commit);
-    assertThat(tickets.show("s1", ticket)).as("the revoked ticket").contains(Denial.Kind.TICKET);
-  }
-
-  @Test
-  @KnownBug(journal = "old-origin-sells-dead-tickets", failsWith = "the good ticket")
-  void oneThatIsSoldBeforeItsOriginsReturnIsNotedIsNotCalledRevoked() {
-    upgradeOrigin();
-    world.finish(world.log("s1").await(tickets.revoke("ann").orThrow().index()));
-    assertThatCode(() -> tickets.sellWithoutEpochs("ann"))
-        .as("the good ticket")
-        .doesNotThrowAnyException();
-  }
-
-  private void upgradeOrigin() {
-    world.finish(world.log("o1").read());
-    OriginReleases.noteUpgrade(world.log("o1"), "o1").forEach(note -> commit(note::proposeTo));
-  }
-
-  private void putOriginBack(OriginReleases seen) {
-    LogReplica site = world.log("s1");
-    seen.saw("o1", true, site.index());
-    seen.saw("o1", false, site.index());
-    seen.noteReturns(site.part(AccessState.KIND)).forEach(note -> commit(note::proposeTo));
+  private void beginBeforeGate() throws IOException {
+    world = LogWorld.beforeGate(1);
+    tickets = new SimulatedTickets(world, keys);
   }
 
   private void revokeInEpochs(int epochs) {
@@ -203,7 +205,7 @@ class LostTicketStoriesTest {
   /** Returns images of the disks as they were before it. */
   private Map<String, SimulatedDisk> reboot() {
     world.run(100);
-    Map<String, SimulatedDisk> images = world.backUp(ALL, DiskTrust.UNSURE);
+    Map<String, SimulatedDisk> images = world.backUp(ALL);
     world.restartAllFrom(images);
     return images;
   }

@@ -25,9 +25,16 @@ final class RestoreHistory {
    *
    * @param number 0 if its own commit was not confirmed
    * @param followsAll whether its origin had every revocation of the viewer that was ever tried
+   * @param missedOne whether it lacked one that may have been committed
    */
   private record Sale(
-      TicketJudge.Admitted ticket, int revocationsBefore, long number, boolean followsAll) {}
+      TicketJudge.Admitted ticket, int revocationsBefore, long number, boolean followsAll, boolean missedOne) {}
+
+  /** The number of a revocation that has certainly failed. */
+  static final long NEVER = -1_000_000;
+
+  /** From the operator's first rebuild on, a lost revocation may be handed back. */
+  boolean mayMerge;
 
   private final List<Sale> sales = new ArrayList<>();
   private final Map<String, List<Long>> revocations = new HashMap<>();
@@ -39,7 +46,8 @@ final class RestoreHistory {
 
   void sold(TicketJudge.Admitted ticket, List<Long> atOrigin, long number) {
     List<Long> before = revocationsOf(ticket.ticket().viewer());
-    sales.add(new Sale(ticket, before.size(), number, atOrigin.containsAll(before)));
+    boolean missedOne = before.stream().anyMatch(it -> it != NEVER && !atOrigin.contains(it));
+    sales.add(new Sale(ticket, before.size(), number, atOrigin.containsAll(before), missedOne));
   }
 
   void revoked(String viewer, long number) {
@@ -67,7 +75,7 @@ final class RestoreHistory {
         assertThat(site.apply(sale.ticket))
             .as("a revocation ends every earlier ticket")
             .isPresent();
-      } else if (later.isEmpty() && (numbers.contains(sale.number) || sale.followsAll)) {
+      } else if (later.isEmpty() && !(mayMerge && sale.missedOne) && (numbers.contains(sale.number) || sale.followsAll)) {
         assertThat(site.apply(sale.ticket))
             .as("a later ticket works")
             .isNotEqualTo(Optional.of(Denial.Kind.TICKET));

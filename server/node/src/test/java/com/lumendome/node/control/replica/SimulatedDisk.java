@@ -1,6 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.history.DiskTrust;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogSnapshot;
@@ -14,18 +13,25 @@ final class SimulatedDisk implements LogDisk {
   private LogHistory synced = written.copy();
   private int writtenTerm;
   private int syncedTerm;
-  private DiskTrust trust = DiskTrust.LOST;
+  private boolean sure;
   boolean failing;
   Runnable duringSync = () -> {};
 
-  /** A backup, which shows as {@code seenAs} once it is put back. */
-  SimulatedDisk backup(DiskTrust seenAs) {
+  /** Files or an image, for which no witness vouches once they are put back. */
+  SimulatedDisk backup() {
+    SimulatedDisk copy = withMemory();
+    copy.sure = false;
+    return copy;
+  }
+
+  /** A snapshot of the whole machine, which brings its witness back too. */
+  SimulatedDisk withMemory() {
     SimulatedDisk copy = new SimulatedDisk();
     copy.written = synced.copy();
     copy.synced = synced.copy();
     copy.writtenTerm = syncedTerm;
     copy.syncedTerm = syncedTerm;
-    copy.trust = trust == DiskTrust.LOST ? trust : seenAs;
+    copy.sure = sure;
     return copy;
   }
 
@@ -35,13 +41,13 @@ final class SimulatedDisk implements LogDisk {
     unseal();
   }
 
-  DiskTrust trust() {
-    return trust;
+  boolean isSure() {
+    return sure;
   }
 
   @Override
   public Found load() {
-    return new Found(written.copy(), writtenTerm, trust, false);
+    return new Found(written.copy(), writtenTerm, sure);
   }
 
   @Override
@@ -67,18 +73,14 @@ final class SimulatedDisk implements LogDisk {
   @Override
   public void seal() throws IOException {
     sync();
-    trust = DiskTrust.OWN;
+    sure = true;
   }
 
   @Override
   public void unseal() {
-    trust = trust == DiskTrust.OWN ? DiskTrust.UNSURE : trust;
+    sure = false;
   }
 
-  @Override
-  public boolean sealIsBroken() {
-    return false;
-  }
 
   @Override
   public void sync() throws IOException {

@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.tickets.AccessUpkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.control.Outcome;
@@ -7,7 +8,6 @@ import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.KeyUse;
-import com.lumendome.node.tickets.LostSalesDoor;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -45,12 +45,14 @@ final class SimulatedKeys {
   void checkNoneCanBeRetired() {
     LogReplica origin = world.log("o1");
     if (world.finish(origin.read().handle((_, failure) -> failure == null))
-        && LostSalesDoor.keysAreKept(origin, "o1")) {
+        && AccessUpkeep.keysAreKept(origin, "o1")) {
       AccessClient.Survey survey =
           new AccessClient.Survey(
               origin.part(AccessState.KIND).lastExpiriesS(),
+              origin.part(AccessState.KIND).keys().unknownSales(),
               Optional.of(Instant.EPOCH),
-              Map.of("o1", ids.getLast()));
+              Map.of("o1", ids.getLast()),
+              Map.of());
       assertThat(ids)
           .as("no key of an unexpired ticket is retired")
           .allMatch(survey::mayHaveTickets);
@@ -60,9 +62,7 @@ final class SimulatedKeys {
   private void startUpkeep(String node) {
     LogReplica log = world.log(node);
     if (node.equals("o1")) {
-      keepUp(node, log, LostSalesDoor.ofOrigin(log, node, ids));
-    } else if (log instanceof LogMember) {
-      keepUp(node, log, LostSalesDoor.ofMember(log));
+      keepUp(node, log, _ -> AccessUpkeep.keepKeys(log, node, ids, ids.getLast(), Instant.EPOCH));
     }
   }
 

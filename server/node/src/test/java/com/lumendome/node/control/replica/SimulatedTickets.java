@@ -1,5 +1,7 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.tickets.Precedence;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.control.ControlLog;
@@ -13,7 +15,6 @@ import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
 import com.lumendome.node.tickets.RevocationKey;
-import com.lumendome.node.tickets.SaleEpochs;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,18 +44,42 @@ final class SimulatedTickets {
 
   /** Empty if the origin cannot read the log. */
   Optional<TicketJudge.Admitted> sell(String viewer) {
-    return sell(viewer, Ticket.Extras.NONE, SaleEpochs::name);
+    return sell(viewer, Ticket.Extras.NONE, Precedence::name);
   }
 
   TicketJudge.Admitted sellFor(Showing showing) {
     Ticket.Extras extras =
         new Ticket.Extras("", showing.name(), showing.startMs(), Optional.empty());
-    return sell("ann", extras, SaleEpochs::name).orElseThrow();
+    return sell("ann", extras, Precedence::name).orElseThrow();
   }
 
   /** As release 0.6.0 does. */
   TicketJudge.Admitted sellWithoutEpochs(String viewer) {
     return sell(viewer, Ticket.Extras.NONE, (ticket, _) -> ticket).orElseThrow();
+  }
+
+  /** As release 0.6.1 does, if the viewer's revocations are all of the present epoch. */
+  TicketJudge.Admitted sellInEpoch(String viewer, Ticket.Extras extras) {
+    return sell(
+            viewer,
+            extras,
+            (it, log) ->
+                new Ticket(
+                    it.viewer(),
+                    it.show(),
+                    it.keyId(),
+                    it.issuer(),
+                    it.opens(),
+                    it.expires(),
+                    it.viewerSerial(),
+                    0,
+                    false,
+                    it.cluster(),
+                    null,
+                    List.of(log.part(AccessState.KIND).ancestry().nameOf(log.index()).epoch()),
+                    extras,
+                    null))
+        .orElseThrow();
   }
 
   private Optional<TicketJudge.Admitted> sell(
@@ -78,7 +103,8 @@ final class SimulatedTickets {
             log.clusterId(),
             null,
             List.of(),
-            extras);
+            extras,
+            null);
     return Optional.of(judge(log).admit(issuer.sign(naming.apply(ticket, log))));
   }
 
@@ -95,6 +121,11 @@ final class SimulatedTickets {
       said = judge(log).objection(ticket, true).map(Denial::kind);
     }
     return log.caughtUp() ? said : Optional.of(Denial.Kind.SITE);
+  }
+
+  /** Whether a revocation in this copy ends the ticket. */
+  boolean endsAt(ControlView copy, TicketJudge.Admitted ticket) {
+    return copy.part(AccessState.KIND).revocationOf(ticket.ticket(), ticket.revocationKeys()) > 0;
   }
 
   private boolean reads(LogReplica log) {
