@@ -1,5 +1,8 @@
 package com.lumendome.cli.access;
 
+import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.node.catalogue.CatalogueClient;
@@ -43,18 +46,18 @@ public final class RevokeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Ticket.checkViewer(viewer);
-    ClusterFile cluster = clusterFile.readOrLastGood();
+    ClusterFile cluster = clusterFile.readAloneOrLastGood();
     try (ControlClient log = new ControlClient(cluster)) {
       List<String> keys =
           show == null
               ? List.of(RevocationKey.of(viewer))
               : new CatalogueClient(log)
                   .ids(show).stream().map(id -> RevocationKey.of(viewer, id)).toList();
-      long index = new AccessChange.Revocation(keys).proposeTo(log).join().orThrow().index();
+      Outcome.Committed done = new AccessChange.Revocation(keys).proposeTo(log).join().orThrow();
       AccessClient.Delivery delivery =
           AccessClient.confirmEverywhere(
-              clusterFile.readCommitted(), AccessReport.TIMEOUT, index, List.of());
-      return AccessReport.print(
+              clusterFile.readCommitted(), AccessReport.TIMEOUT, done.index(), List.of());
+      int status = AccessReport.print(
           delivery,
           "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
               .formatted(
@@ -63,6 +66,14 @@ public final class RevokeCommand implements Callable<Integer> {
                   RevocationKey.describe(RevocationKey.of(viewer)),
                   delivery.connectionsEnded()),
           spec.commandLine());
+      if (AccessState.cameBeforeGate(done)) {
+        spec.commandLine()
+            .getErr()
+            .println(
+                "lumen: during an upgrade this can miss a ticket whose sale a restore has lost. Repeat it after 'lumen upgrade finish'");
+        return ExitStatus.FAILED;
+      }
+      return status;
     }
   }
 }

@@ -97,7 +97,8 @@ public final class ClusterArgument {
     }
   }
 
-  private ClusterFile readAloneOrLastGood() {
+  /** For a command that must not wait for any node before it commits. */
+  public ClusterFile readAloneOrLastGood() {
     try {
       return readAlone();
     } catch (BadInputException mistake) {

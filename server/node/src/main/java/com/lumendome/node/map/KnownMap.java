@@ -1,5 +1,7 @@
 package com.lumendome.node.map;
 
+import java.util.stream.Stream;
+import java.io.File;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
@@ -118,11 +120,15 @@ public record KnownMap(
     }
   }
 
-  /** Nodes on other machines would have left this one's mark alone. */
+  /** Only on one machine can that be seen. A folder may be of a node that this file lacks. */
   public static boolean hasNeverHadALog(ClusterFile cluster) {
+    File[] folders = cluster.settings().data().toFile().listFiles();
     return cluster.mapVersion() == 0
-        && cluster.members().stream().allMatch(node -> node.address().isLoopback())
-        && cluster.members().stream().allMatch(node -> ControlServer.isBlank(cluster, node.id()));
+        && cluster.members().stream()
+            .allMatch(
+                node -> node.address().isLoopback() && ControlServer.isBlank(cluster, node.id()))
+        && (folders == null
+            || Stream.of(folders).noneMatch(folder -> new File(folder, "control/log").exists()));
   }
 
   private static KnownMap inDoubt(

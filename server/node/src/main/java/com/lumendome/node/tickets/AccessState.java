@@ -1,5 +1,6 @@
 package com.lumendome.node.tickets;
 
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.tickets.AccessChange.SalesMayBeLost;
 import com.lumendome.node.tickets.AccessChange.KeysRetired;
 import com.lumendome.node.tickets.AccessChange.LostRevocation;
@@ -102,6 +103,11 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     return FIRST_SERIAL + index;
   }
 
+  /** Whether a change of this part came before the gate, at whichever release's leader. */
+  public static boolean cameBeforeGate(Outcome.Committed change) {
+    return change.result().length == 0;
+  }
+
   @Override
   public synchronized byte[] apply(long index, byte[] change) {
     switch (Json.read(change, AccessChange.class)) {
@@ -138,7 +144,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
       horizon = horizon.covering(TicketHorizon.MOST_HOURS, 0);
     }
     latestIndex = index;
-    return new byte[0];
+    return new byte[state.isPastGate() ? 1 : 0];
   }
 
   private void revoke(List<String> revoked, long index) {
