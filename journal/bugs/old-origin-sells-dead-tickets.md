@@ -19,6 +19,10 @@
 
 **Limits.** The note of a return follows the origin's start by up to 3 s, and until then such a ticket is refused. If no upgraded origin or site runs meanwhile and the origin's folder is then dropped, no note is made. A lost ticket whose index the log passes during a return is believed, as in 0.6.0: it has the same claims as one that is sold then.
 
-**Tests.** `LostTicketStoriesTest.anOriginMayGoBackToTheLastReleaseAgainAndAgain` and `aRevokedOneStaysEndedWhileItsOriginIsBack`, and `OriginReleasesTest`. One run on real processes took a cluster of 0.6.0 through a restore, an upgrade, a reboot, one origin's return on an empty folder and a return of all nodes. Each stage gave wrong answers before the fix, and none after it.
+**Checked.** One run on real processes took a cluster of 0.6.0 through a restore, an upgrade, a reboot, one origin's return on an empty folder and a return of all nodes. Each stage gave wrong answers before the fix, and none after it.
 
-**Still open.** `oneThatIsSoldBeforeItsOriginsReturnIsNotedIsNotCalledRevoked` shows the refusal before the note, and is expected to fail. An attempt believed any index that the log has reached, without a note. It mended that test, but revived a lost ticket that was revoked, so `aRevokedOneStaysEndedWhileItsOriginIsBack` failed.
+**In 0.6.1 the refusal before the note stayed open.** An attempt believed any index that the log has reached, without a note. It mended that test, but revived a lost ticket that was revoked, so `aRevokedOneStaysEndedWhileItsOriginIsBack` failed.
+
+**Fix in 0.7.0.** Nothing notes an origin's release any more. Before the format gate an origin may go back to 0.6.1, whose tickets name their epochs, and past the gate the log serves no older program. The notes that 0.6.1 made are still read, for its advance tickets. A program of 0.6.0 cannot run beside 0.7.0.
+
+**Test.** `LostTicketStoriesTest.beforeTheGateAnOriginMayGoBackToAnEarlierReleaseAgainAndAgain`.

@@ -12,6 +12,8 @@
 
 Then it counted only if all nodes had loopback addresses. That held up new clusters on one machine with other addresses, while a listed site was not started.
 
-**What is left.** Keys that reach other machines by a plain copy, and not by `keys export`, leave the file in place.
+**What 0.6.1 left.** Keys that reached other machines by a plain copy, and not by `keys export`, left the file in place.
 
-**Tests.** `ControlServerTest.aMarkThatReadOnlyKeysHaveKeptFoundsNoSecondLog` and `anExportForAnotherMachineTakesTheMarkAway`.
+**Fix in 0.7.0.** The file is gone. A new cluster starts by [the same rule](../log-start.md) as any other: every node must answer. Only a stopped node with an address of this machine is answered for by its folder.
+
+**Tests.** `ControlServerTest.aStoppedSiteWithACopyKeepsTheMembersFromFoundingASecondLog` and `onlyANodeOfThisMachineIsAnsweredForByItsFolder`.

@@ -14,4 +14,6 @@
 
 **Limits.** No note is made in a cluster that has had two series of keys, since their numbers then give no order. A key that is retired in due course needs none, because its tickets have expired.
 
-**Tests.** `TicketJudgeTest.aSiteWithRestoredKeysGoesByWhatOthersHaveDropped`, and `aNodeThatWasGivenAnotherClustersKeysEndsNoTickets` for the rejected fix.
+**Fix in 0.7.0.** Nodes note nothing. `keys retire-tickets` [commits the key's id](../revocation-ids.md), which also ends the limit.
+
+**Tests.** `TicketJudgeTest.aSiteWithRestoredKeysGoesByWhatOthersHaveDropped` and `aLeakedKeyOfASecondSeriesStaysDeadAtASiteOnRestoredFiles`.

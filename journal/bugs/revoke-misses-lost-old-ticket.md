@@ -10,6 +10,8 @@
 
 **Limits.** Until the origin has run this release on the restored log, its tickets are judged by index. Nothing tells that state from an upgrade that is under way. The note first [ended the tickets of an origin that went back to 0.6.0](old-origin-sells-dead-tickets.md), and the first fix for that brought this bug back for restores under registrars of 0.6.0.
 
-**Test.** `LostTicketStoriesTest.oneOfTheLastReleaseEndsWithAnyRevocationAfterItsOriginsUpgrade`.
+**In 0.6.1 that limit stayed open.** An attempt let every revocation end every ticket without epochs. It mended that test, but ended tickets that 0.6.0 sells after a revocation, so `anOriginMayGoBackToTheLastReleaseAgainAndAgain` failed.
 
-**Still open.** `oneOfTheLastReleaseEndsWithARevocationBeforeItsOriginsUpgrade` shows the limit, and is expected to fail. An attempt let every revocation end every ticket without epochs. It mended that test, but ended tickets that 0.6.0 sells after a revocation, so `anOriginMayGoBackToTheLastReleaseAgainAndAgain` failed.
+**Fix in 0.7.0.** That attempt is right once no old origin can sell, which the format gate ensures. A revocation past the gate [has an id](../revocation-ids.md), and ends every ticket that does not name it. Before the gate `revoke` exits with 3, and says to repeat it.
+
+**Test.** `LostTicketStoriesTest.aLostOneWithoutEpochsEndsWithTheNextRevocation`.
