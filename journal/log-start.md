@@ -1,1 +1,29 @@
-# The log's start
+# One rule for starting the log
+
+**Problem.** A member judged its disk by inodes, change times and the boot, as its own, unsure or lost, and each pair of those had a rule. A restored image looks like a reboot, so [a revocation that only a silent site had was passed over](bugs/restored-images-pass-silent-node.md). After a power cut with one registrar dead, the other two waited for it without end, and `control rebuild` needed all three. A file beside the keys [proved a cluster new](bugs/read-only-keys-keep-new-mark.md), also in some copies. Of the recorded bugs, 26 are about restores of the log.
+
+## The rule
+
+Two members that are sure of their disks start the log. Otherwise every node must answer, or the operator skips the silent ones. "Sure" means that a note in `/dev/shm` matches the log's last sync; no inode or date is read.
+
+| Choice | Taken | Rejected |
+|---|---|---|
+| The witness's mark | A random series and a count, written into the file with each sync | The file's length or its last record's hash, which a compaction changes. A crash between the rename and the note would leave a member unsure |
+| A start without two sure members | Always a new generation | A plain Raft start if a member has everything. It needs a second mark for lost sales, and lets two histories part within one generation |
+| Telling generations apart | Their number and a random epoch, in every Raft message | The number alone, or one that names the pair of members. Two restores of one backup repeat either, and then Raft's terms and indexes collide |
+| A member that finds no leader | Joins again after 5 s | Stepping out at a message of another generation. A member that can send and not hear would break up every election of the other two |
+| Parted copies that answer | Merged into the new generation's first snapshot | Handing back afterwards. A parted member may be needed for the majority that its own proposals wait for |
+| A new cluster on one machine | A stopped node's folder answers for it | The command for every node that is listed and not started, which the walk-through and most scripts would need |
+
+A folder answers for a node only if the node's address is this machine's, and the member can see the copy of every node that says it has one. So containers that share the host's network do not take each other for empty.
+
+## Handing back
+
+A generation lists the nodes that it began without. A listed node finds by its epochs where its copy parted, and asks each part for its denials. The first design also noted in the log how far each lost epoch had been handed back. That is not needed, since each change is harmless to repeat: a revocation carries its id, and a cancel the index of its scheduling.
+
+A follower's index can now fall, when its copy had a higher generation than the restored log. The other way was a second rebuild for each such node.
+
+## What went wrong on the way
+
+- **A member's last entries may never have been committed.** One that was halted, and then failed to copy the new generation, looked parted, and the next start asked for the operator. `LogFaultsTest` found that at seed 17. A generation now also lists members whose logs end in an earlier term.
+- **The highest generation is not the latest.** A skipped site may have a higher one than the restored log, and would have replaced it at the next reboot. A copy that the members' log lists as skipped is now merged, and not chosen.

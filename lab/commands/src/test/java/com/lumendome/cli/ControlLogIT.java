@@ -1,6 +1,5 @@
 package com.lumendome.cli;
 
-import com.lumendome.node.files.RestartWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -13,6 +12,7 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.control.Outcome;
+import com.lumendome.node.files.RestartWitness;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.keys.TicketKeys;

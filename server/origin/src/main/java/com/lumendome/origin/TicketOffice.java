@@ -1,6 +1,5 @@
 package com.lumendome.origin;
 
-import com.lumendome.node.tickets.Precedence;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -19,6 +18,7 @@ import com.lumendome.node.keys.TicketIssuer;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.node.tickets.Precedence;
 import com.lumendome.node.tickets.SaleOrder;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;

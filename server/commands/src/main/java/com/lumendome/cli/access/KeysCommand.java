@@ -1,15 +1,14 @@
 package com.lumendome.cli.access;
 
-import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.node.tickets.AccessChange.KeysRetired;
-import com.lumendome.node.control.LogUnavailableException;
-import com.lumendome.node.control.ControlClient;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
@@ -19,6 +18,7 @@ import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.TicketAlgorithm;
 import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.tickets.AccessChange.KeysRetired;
 import com.lumendome.node.tickets.AccessClient;
 import java.io.IOException;
 import java.io.PrintWriter;

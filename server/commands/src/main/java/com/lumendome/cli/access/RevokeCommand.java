@@ -1,16 +1,16 @@
 package com.lumendome.cli.access;
 
-import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.node.tickets.AccessState;
-import com.lumendome.node.control.Outcome;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
+import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
+import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.RevocationKey;
 import java.io.IOException;
 import java.util.List;
@@ -57,15 +57,16 @@ public final class RevokeCommand implements Callable<Integer> {
       AccessClient.Delivery delivery =
           AccessClient.confirmEverywhere(
               clusterFile.readCommitted(), AccessReport.TIMEOUT, done.index(), List.of());
-      int status = AccessReport.print(
-          delivery,
-          "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
-              .formatted(
-                  viewer,
-                  show == null ? "" : " for " + show,
-                  RevocationKey.describe(RevocationKey.of(viewer)),
-                  delivery.connectionsEnded()),
-          spec.commandLine());
+      int status =
+          AccessReport.print(
+              delivery,
+              "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
+                  .formatted(
+                      viewer,
+                      show == null ? "" : " for " + show,
+                      RevocationKey.describe(RevocationKey.of(viewer)),
+                      delivery.connectionsEnded()),
+              spec.commandLine());
       if (AccessState.cameBeforeGate(done)) {
         spec.commandLine()
             .getErr()

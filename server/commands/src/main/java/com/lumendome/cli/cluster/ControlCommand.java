@@ -1,19 +1,19 @@
 package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.AccessReport;
-import com.lumendome.node.ops.NodePoll;
-import com.lumendome.node.control.LostChanges;
-import com.lumendome.node.config.Member;
-import java.io.PrintWriter;
-import java.util.Comparator;
-import java.util.List;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.LostChanges;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;

@@ -1,11 +1,11 @@
 package com.lumendome.node.config;
 
-import java.net.SocketException;
-import java.net.NetworkInterface;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Locale;

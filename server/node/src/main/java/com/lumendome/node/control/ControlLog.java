@@ -38,8 +38,6 @@ public interface ControlLog extends ControlView, Proposer {
     return false;
   }
 
-
-
   /** Runs after each batch of changes, after a snapshot, and when {@link #caughtUp} changes. */
   void onChange(Runnable listener);
 }

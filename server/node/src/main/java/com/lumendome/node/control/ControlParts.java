@@ -13,6 +13,11 @@ public final class ControlParts {
 
   public static List<PartKind<?>> all() {
     return List.of(
-        AccessState.KIND, ShowCatalogue.KIND, Showings.KIND, PlacementState.KIND, MapState.KIND, LostChanges.KIND);
+        AccessState.KIND,
+        ShowCatalogue.KIND,
+        Showings.KIND,
+        PlacementState.KIND,
+        MapState.KIND,
+        LostChanges.KIND);
   }
 }

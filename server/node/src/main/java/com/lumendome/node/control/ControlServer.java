@@ -1,6 +1,5 @@
 package com.lumendome.node.control;
 
-import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
@@ -13,6 +12,7 @@ import com.lumendome.node.control.replica.LogFollower;
 import com.lumendome.node.control.replica.LogMember;
 import com.lumendome.node.control.replica.LogReplica;
 import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
@@ -121,7 +121,8 @@ public final class ControlServer extends ThreadHost {
   }
 
   private List<String> relays() {
-    List<String> relays = new ArrayList<>(node.cluster().origins().stream().map(Member::id).toList());
+    List<String> relays =
+        new ArrayList<>(node.cluster().origins().stream().map(Member::id).toList());
     if (node.cluster().sites().stream().anyMatch(site -> site.id().equals(node.id()))) {
       relays.addAll(node.cluster().site(node.id()).neighbors());
     }
@@ -149,12 +150,10 @@ public final class ControlServer extends ThreadHost {
     return replica;
   }
 
-
   @Override
   CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
     return node.client().post(to, path, body, timeoutMs);
   }
-
 
   /** See {@link LogHost#isBlank}. Only the address's text counts, since a look-up could hang. */
   public static boolean isBlank(ClusterFile cluster, String id) {

@@ -1,10 +1,10 @@
 package com.lumendome.node.control;
 
-import com.lumendome.node.config.Role;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.Role;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.Json;
@@ -118,7 +118,6 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
         .map(Member::id)
         .toList();
   }
-
 
   /** Lets a write finish, so that the folder is at rest afterwards. */
   @Override

@@ -1,18 +1,18 @@
 package com.lumendome.node.keys;
 
-import com.nimbusds.jose.util.Base64URL;
-import java.util.stream.Stream;
-import java.nio.LongBuffer;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.nimbusds.jose.util.Base64URL;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.text.Normalizer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,6 +71,7 @@ public record Ticket(
           : new Follows(all.subList(2, all.size()), all.get(1), all.get(0));
     }
   }
+
   /**
    * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
    *

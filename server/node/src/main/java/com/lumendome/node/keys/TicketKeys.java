@@ -45,7 +45,6 @@ public record TicketKeys(Keys keys, InstantSource clock) {
     return id.matches() ? Integer.parseInt(id.group(1)) : 0;
   }
 
-
   /**
    * A new keys folder numbers its keys anew, and then a higher number need not be the newer key.
    */

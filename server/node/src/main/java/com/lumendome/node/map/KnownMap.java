@@ -1,14 +1,13 @@
 package com.lumendome.node.map;
 
-import java.util.stream.Stream;
-import java.io.File;
-import com.lumendome.node.control.ControlServer;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.ops.NodePoll;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The cluster as an operator's command must see it. Its map is the committed one if the control log

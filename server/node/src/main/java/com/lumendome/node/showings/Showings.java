@@ -1,13 +1,12 @@
 package com.lumendome.node.showings;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
-import java.util.ArrayList;
-import com.lumendome.node.control.ControlView;
-import com.lumendome.node.control.DenialHolder;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.control.ControlPart;
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.DenialHolder;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
@@ -17,6 +16,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;

@@ -1,8 +1,8 @@
 package com.lumendome.node.tickets;
 
-import com.lumendome.media.BadInputException;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.http.Json;
@@ -48,7 +48,9 @@ public sealed interface AccessChange {
     }
   }
 
-  /** The words of a key's digest, and the ids that the parted copy has under it, the latest first. */
+  /**
+   * The words of a key's digest, and the ids that the parted copy has under it, the latest first.
+   */
   record LostRevocation(long word0, long word1, List<Long> ids) {
     public LostRevocation {
       ids = List.copyOf(ids);

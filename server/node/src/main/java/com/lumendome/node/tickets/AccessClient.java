@@ -149,7 +149,11 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
             });
     boolean all = times.size() == cluster.origins().size();
     return new Survey(
-        expiries, unknown, all ? times.stream().min(Instant::compareTo) : Optional.empty(), signing, Map.of());
+        expiries,
+        unknown,
+        all ? times.stream().min(Instant::compareTo) : Optional.empty(),
+        signing,
+        Map.of());
   }
 
   /** See {@link AccessState#usedSites}. It is by the newest origin or site that has caught up. */

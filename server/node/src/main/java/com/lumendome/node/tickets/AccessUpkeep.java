@@ -1,21 +1,21 @@
 package com.lumendome.node.tickets;
 
-import java.util.function.BooleanSupplier;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.Map;
-import java.time.Instant;
-import com.lumendome.node.keys.TicketKeys;
-import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.ControlView;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.keys.TicketKeys;
 import com.lumendome.node.tickets.AccessChange.RegistrarMerged;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class AccessUpkeep implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration PERIOD_AT_START = Duration.ofMillis(50);
+
   /** Stands for tickets of any key, in a record that only keeps revocations. */
   private static final String ANY_KEY = "lost-sales";
 

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -86,9 +85,7 @@ final class ClockExchange implements AutoCloseable {
 
   private Map<String, Long> saved = Map.of();
 
-  ClockExchange(
-      Node node,
-      Predicate<Instant> aShowingPlaysAt) {
+  ClockExchange(Node node, Predicate<Instant> aShowingPlaysAt) {
     this.aShowingPlaysAt = aShowingPlaysAt;
     this.node = node;
     if (!node.membership().isOrigin()) {

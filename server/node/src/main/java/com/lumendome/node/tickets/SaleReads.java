@@ -1,6 +1,5 @@
 package com.lumendome.node.tickets;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.keys.Ticket;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads of the control log that a site has begun for tickets whose sale it had not heard of.

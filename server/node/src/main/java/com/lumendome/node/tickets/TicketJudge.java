@@ -151,8 +151,7 @@ public record TicketJudge(
         .filter(showing -> showing.startMs() == ticket.extras().startMs());
   }
 
-  private Optional<Denial> cancellation(
-Ticket ticket, boolean heardOfSale) {
+  private Optional<Denial> cancellation(Ticket ticket, boolean heardOfSale) {
     if (ticket.extras().showing().isEmpty()
         || showingOf(ticket)
             .filter(showing -> Precedence.followsScheduling(ticket, showing, log))

@@ -11,14 +11,12 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Privilege;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
@@ -134,7 +132,10 @@ class ControlServerTest {
       await()
           .atMost(PATIENCE)
           .untilAsserted(
-              () -> assertThat(proposeNonsense(operator)).asString().contains("waits for s1. To start"));
+              () ->
+                  assertThat(proposeNonsense(operator))
+                      .asString()
+                      .contains("waits for s1. To start"));
     } finally {
       nodes.forEach(Node::close);
     }

@@ -1,10 +1,10 @@
 package com.lumendome.node.tickets;
 
-import com.lumendome.node.control.MemoryLog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.tickets.AccessChange.HourPassed;

@@ -1,17 +1,15 @@
 package com.lumendome.node.tickets;
 
-import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.FormatGate;
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.MemoryLog;
-import java.time.Duration;
-import java.time.Instant;
+import com.lumendome.node.control.history.LogPosition;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

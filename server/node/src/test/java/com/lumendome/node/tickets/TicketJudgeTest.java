@@ -523,7 +523,6 @@ class TicketJudgeTest {
     change.proposeTo(log).join().orThrow();
   }
 
-
   private void shareSecrets() {
     issuer()
         .passSecrets()
@@ -545,20 +544,23 @@ class TicketJudgeTest {
     long showSerial = log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial();
     return issuer()
         .sign(
-            Precedence.name(new Ticket(
-                viewer,
-                SHOW,
-                issuer().keyId(),
-                "origin1",
-                opens,
-                expires,
-                serial,
-                showSerial,
-                false,
-                log.clusterId(),
-                null,
-                List.of(),
-                extras, null), log));
+            Precedence.name(
+                new Ticket(
+                    viewer,
+                    SHOW,
+                    issuer().keyId(),
+                    "origin1",
+                    opens,
+                    expires,
+                    serial,
+                    showSerial,
+                    false,
+                    log.clusterId(),
+                    null,
+                    List.of(),
+                    extras,
+                    null),
+                log));
   }
 
   private String pass(String ticket) {

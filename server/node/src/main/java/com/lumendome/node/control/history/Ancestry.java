@@ -1,13 +1,13 @@
 package com.lumendome.node.control.history;
 
-import java.util.TreeMap;
-import java.util.NavigableMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SequencedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The way by which a copy of the log came to its last entry. A log that is restored from a backup

@@ -115,7 +115,8 @@ public final class ControlState implements ControlView {
   /**
    * Jumps to the start of a generation, with an epoch of its own. See {@link Ancestry.EpochSpan}.
    */
-  public void beginGeneration(long generation, long epoch, List<String> group, List<String> skipped) {
+  public void beginGeneration(
+      long generation, long epoch, List<String> group, List<String> skipped) {
     long first = generation * LogPosition.GENERATION;
     ancestry.add(new Ancestry.EpochSpan(epoch, first, first, false, List.copyOf(skipped)));
     members = group;

@@ -30,7 +30,6 @@ public interface LogDisk {
   /** Takes that back. */
   void unseal() throws IOException;
 
-
   /** Waits until what was appended would survive a power cut. */
   void sync() throws IOException;
 }

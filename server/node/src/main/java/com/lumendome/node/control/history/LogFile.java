@@ -1,14 +1,12 @@
 package com.lumendome.node.control.history;
 
-import java.util.function.Function;
-import java.security.SecureRandom;
-import com.lumendome.node.upgrade.OldWitness;
-import com.lumendome.node.files.RestartWitness.Mark;
-import com.lumendome.node.files.RestartWitness;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.files.DiskProbe;
+import com.lumendome.node.files.RestartWitness;
+import com.lumendome.node.files.RestartWitness.Mark;
+import com.lumendome.node.upgrade.OldWitness;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
@@ -25,9 +23,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.zip.CRC32C;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -270,7 +270,6 @@ public final class LogFile implements LogDisk, AutoCloseable {
     witness().forget();
   }
 
-
   @Override
   public void sync() throws IOException {
     force();
@@ -310,7 +309,6 @@ public final class LogFile implements LogDisk, AutoCloseable {
       witness().keep(owned(seal));
     }
   }
-
 
   private void write(byte kind, Body body) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();

@@ -30,14 +30,14 @@ record LogCensus(Map<String, LogStanding> answers) {
                   (standing, failure) -> {
                     if (failure == null) {
                       answers.put(node, standing);
-                    } else if (failure instanceof HttpError error && error.status() == NO_SUCH_PATH) {
+                    } else if (failure instanceof HttpError error
+                        && error.status() == NO_SUCH_PATH) {
                       answers.put(node, LogStanding.EMPTY);
                     }
                   });
     }
     return CompletableFuture.allOf(asked).handle((_, _) -> new LogCensus(answers));
   }
-
 
   /** Those that know of committed changes which a log of this ancestry would drop. */
   LogCensus losersTo(Ancestry log) {

@@ -1,13 +1,10 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.Causes;
-import com.lumendome.node.control.wire.LogStanding.Trait;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.lumendome.node.Background;
+import com.lumendome.node.Causes;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.history.ControlState;
@@ -21,12 +18,15 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogFeed;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
+import com.lumendome.node.control.wire.LogStanding.Trait;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -90,7 +90,8 @@ public final class LogFollower extends LogReplica {
         LogCall.STANDING,
         _ ->
             completedFuture(
-                LogStanding.of(history, state, 0, null, hasParted() ? Set.of(Trait.PARTED) : Set.of())));
+                LogStanding.of(
+                    history, state, 0, null, hasParted() ? Set.of(Trait.PARTED) : Set.of())));
     host.serve(LogCall.READ, asked -> readThroughSource(asked.hops()));
   }
 
@@ -103,7 +104,6 @@ public final class LogFollower extends LogReplica {
   public boolean followsLeader() {
     return !via.isEmpty();
   }
-
 
   @Override
   public LogHealth health() {

@@ -1,9 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.LostChanges;
-import java.util.Set;
-import java.util.EnumSet;
-import com.lumendome.node.control.wire.LogStanding.Trait;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,11 +19,14 @@ import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogFeed;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.LogStanding;
+import com.lumendome.node.control.wire.LogStanding.Trait;
 import com.lumendome.node.control.wire.RaftLetter;
 import java.io.IOException;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -118,7 +117,6 @@ public final class LogMember extends LogReplica {
   public boolean startedCold() {
     return startedCold;
   }
-
 
   @Override
   public LogHealth health() {
@@ -277,7 +275,6 @@ public final class LogMember extends LogReplica {
                 && (self.equals(knownLeader) || voter.reaches(knownLeader))));
   }
 
-
   private void rejoinUnlessLed() {
     int mine = attempt;
     long lostMs = leaderLostMs;
@@ -332,14 +329,12 @@ public final class LogMember extends LogReplica {
     }
   }
 
-
   /** Its own answer is always among them. */
   CompletableFuture<LogCensus> ask(List<String> members, int timeoutMs) {
     List<String> others = members.stream().filter(other -> !other.equals(self)).toList();
     return LogCensus.take(host, others, timeoutMs)
         .thenApply(census -> census.and(new LogCensus(Map.of(self, standing()))));
   }
-
 
   private CompletableFuture<String> act(int mine, LogCensus members, JoinRule.Verdict verdict) {
     logExists |= members.where(other -> !other.unused()).count() > 0;

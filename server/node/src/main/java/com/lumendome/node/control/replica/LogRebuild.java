@@ -1,6 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import java.util.TreeSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.media.BadInputException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -135,7 +135,9 @@ final class LogRebuild {
                                 : choose(asked, halted)));
   }
 
-  /** A node that the members' log has gone on without may have a higher generation, but not a later. */
+  /**
+   * A node that the members' log has gone on without may have a higher generation, but not a later.
+   */
   private CompletableFuture<Chosen> unlessSkipped(Chosen best) {
     LogCensus members = kinOf(best).among(host.members());
     LogCensus parted = members.losersTo(best.state.ancestry());
@@ -237,7 +239,8 @@ final class LogRebuild {
               skipped.addAll(
                   kinOf(chosen)
                       .among(host.members())
-                      .where(node -> node.last().index() > 0 && node.last().term() != log.at().term())
+                      .where(
+                          node -> node.last().index() > 0 && node.last().term() != log.at().term())
                       .answers()
                       .keySet());
               skipped.addAll(chosen.all.silentOf(host.everyNode()));

@@ -58,7 +58,10 @@ public abstract class LogReplica implements ControlLog {
     fitUntilMs = host.nowMs() + LogHealth.QUIET_MS;
   }
 
-  /** The first nodes of a new cluster on one machine have missed nothing, and only wait for the others. */
+  /**
+   * The first nodes of a new cluster on one machine have missed nothing, and only wait for the
+   * others.
+   */
   void noteFitIfClusterIsNew() {
     if (index() == 0 && host.followers().stream().allMatch(host::isBlank)) {
       noteFit();

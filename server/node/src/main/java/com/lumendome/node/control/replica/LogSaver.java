@@ -1,10 +1,10 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.history.LogSnapshot;
 import com.lumendome.node.Causes;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.history.LogSnapshot;
 import com.lumendome.node.control.history.LoggedChange;
 import com.lumendome.node.control.wire.LogHost;
 import java.util.List;
@@ -44,7 +44,8 @@ final class LogSaver {
       return;
     }
     busy = true;
-    host.offload(start.equals(base) && now.has(saved) ? appending(now, last.index()) : rewriting(now))
+    host.offload(
+            start.equals(base) && now.has(saved) ? appending(now, last.index()) : rewriting(now))
         .whenComplete(
             (_, failed) -> {
               failure = failed == null ? null : Causes.describe(failed);

@@ -1,8 +1,8 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.history.ControlState;
+import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
@@ -230,7 +230,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    RaftLetter letter = RaftLetter.of(message, storage.history().snapshot().at(), generation.epoch());
+    RaftLetter letter =
+        RaftLetter.of(message, storage.history().snapshot().at(), generation.epoch());
     String member = target.getId().toString();
     host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
         .thenRun(() -> reachedMs.put(member, host.nowMs()));

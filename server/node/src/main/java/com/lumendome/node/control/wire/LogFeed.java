@@ -98,7 +98,8 @@ public final class LogFeed {
    *
    * @param uncommitted see {@link LogCall.Feed}
    */
-  public CompletableFuture<LogHistory> copy(String source, LogHistory into, LogPosition goal, boolean uncommitted) {
+  public CompletableFuture<LogHistory> copy(
+      String source, LogHistory into, LogPosition goal, boolean uncommitted) {
     // A member hears of a commit a moment after the leader.
     int holdMs = into.last().compareTo(goal) < 0 && !uncommitted ? HOLD_MS : 0;
     return ask(source, new LogCall.Feed(into.last(), uncommitted, holdMs))
@@ -106,7 +107,8 @@ public final class LogFeed {
             page -> {
               if (page.fit() != FeedPage.Fit.ON_IT) {
                 return download(source, page)
-                    .thenCompose(snapshot -> copy(source, new LogHistory(snapshot), goal, uncommitted));
+                    .thenCompose(
+                        snapshot -> copy(source, new LogHistory(snapshot), goal, uncommitted));
               }
               page.entries().forEach(into::put);
               if (into.last().compareTo(goal) >= 0) {

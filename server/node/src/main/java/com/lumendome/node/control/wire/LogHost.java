@@ -1,6 +1,5 @@
 package com.lumendome.node.control.wire;
 
-import java.util.stream.Stream;
 import com.lumendome.node.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The time, network and threads that the log's machines are handed, by a process or a simulation.

@@ -1,7 +1,5 @@
 package com.lumendome.node.control.wire;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.history.LogChange;
@@ -21,6 +19,8 @@ import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
 import io.microraft.model.message.VoteResponse;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A Raft message as it travels between members.
@@ -71,11 +71,13 @@ public record RaftLetter(
 
   private record Head(String from, LogPosition base, long epoch, int term) {
     RaftLetter vote(Kind kind, long index, int indexTerm, boolean yes) {
-      return new RaftLetter(kind, from, base, term, index, indexTerm, yes, 0, 0, 0, List.of(), epoch);
+      return new RaftLetter(
+          kind, from, base, term, index, indexTerm, yes, 0, 0, 0, List.of(), epoch);
     }
 
     RaftLetter reply(Kind kind, long index, long query, long flow) {
-      return new RaftLetter(kind, from, base, term, index, 0, false, 0, query, flow, List.of(), epoch);
+      return new RaftLetter(
+          kind, from, base, term, index, 0, false, 0, query, flow, List.of(), epoch);
     }
 
     RaftLetter append(

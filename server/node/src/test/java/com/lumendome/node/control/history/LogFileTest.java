@@ -1,12 +1,11 @@
 package com.lumendome.node.control.history;
 
-import java.util.function.Function;
-import com.lumendome.node.files.RestartWitness;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.node.control.Tally;
+import com.lumendome.node.files.RestartWitness;
 import com.lumendome.testing.SmallFileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,6 +14,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.function.Function;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -133,7 +133,8 @@ class HandBackStoriesTest {
     world.run(500);
 
     assertThat(world.log("s1").part(Showings.KIND).named("gala")).isEmpty();
-    assertThat(world.log("r1").part(LostChanges.KIND).warning().orElseThrow()).contains("lumen control lost", "'gala'");
+    assertThat(world.log("r1").part(LostChanges.KIND).warning().orElseThrow())
+        .contains("lumen control lost", "'gala'");
     String text = world.log("r1").part(LostChanges.KIND).all().getFirst();
     world.finish(LostChanges.dismiss(world.log("o1"), text)).orThrow();
     world.run(500);

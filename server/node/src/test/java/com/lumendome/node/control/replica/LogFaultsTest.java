@@ -103,9 +103,7 @@ class LogFaultsTest {
         case 5 -> world.cut(id, any(LogWorld.ALL));
         case 6 -> spoil(id, new SimulatedDisk());
         case 7 -> spoil(id, backups.getOrDefault(id, disk).backup());
-        case 8 ->
-            LogWorld.ALL.forEach(
-                each -> backups.put(each, world.disks.get(each).backup()));
+        case 8 -> LogWorld.ALL.forEach(each -> backups.put(each, world.disks.get(each).backup()));
         case 9 -> {
           if (random.nextInt(4) == 0) {
             LogWorld.ALL.forEach(this::reboot);

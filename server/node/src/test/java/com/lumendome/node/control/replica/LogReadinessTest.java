@@ -1,7 +1,6 @@
 package com.lumendome.node.control.replica;
 
 import static com.lumendome.node.control.replica.LogWorld.ALL;
-import static com.lumendome.node.control.replica.LogWorld.FOLLOWERS;
 import static com.lumendome.node.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -112,5 +111,4 @@ class LogReadinessTest {
       assertForTenSecondsThatAllAreReadyBut();
     }
   }
-
 }

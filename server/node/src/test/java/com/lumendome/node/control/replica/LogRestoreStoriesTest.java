@@ -26,7 +26,6 @@ import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -155,8 +154,7 @@ class LogRestoreStoriesTest {
   @Test
   void aRebuildFromOneSiteKeepsWhatAnothersCopyAddsToIt() {
     world.run(100);
-    Map<String, SimulatedDisk> images =
-        world.backUpWithMemory(List.of("r1", "r2", "r3", "o1"));
+    Map<String, SimulatedDisk> images = world.backUpWithMemory(List.of("r1", "r2", "r3", "o1"));
     world.commit(1);
     world.run(100);
     world.kill("s1");

@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the log promises after each kind of fault, in virtual time. */
@@ -272,9 +271,7 @@ class LogStoriesTest {
       world.members.forEach(world::kill);
       world.members = group;
       group.forEach(
-          id ->
-              world.restartOn(
-                  id, world.disks.getOrDefault(id, new SimulatedDisk()).backup()));
+          id -> world.restartOn(id, world.disks.getOrDefault(id, new SimulatedDisk()).backup()));
       FOLLOWERS.forEach(world::start);
       world.run(3_000);
     }

@@ -1,8 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.history.LogChange;
-import com.lumendome.node.control.history.LoggedChange;
-import com.lumendome.node.control.history.LogSnapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,7 +10,10 @@ import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.Tally;
 import com.lumendome.node.control.history.ControlState;
+import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogHistory;
+import com.lumendome.node.control.history.LogSnapshot;
+import com.lumendome.node.control.history.LoggedChange;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.HttpError;
@@ -50,7 +50,6 @@ final class LogWorld {
 
   final Random random;
   final Map<String, SimulatedDisk> disks = new HashMap<>();
-
 
   List<String> members = MEMBERS;
 
@@ -464,7 +463,6 @@ final class LogWorld {
     public boolean isBlank(String node) {
       return oneMachine && (!disks.containsKey(node) || stateOnDisk(node).index() == 0);
     }
-
 
     @Override
     public List<String> followers() {

@@ -1,24 +1,21 @@
 package com.lumendome.node.control.replica;
 
-import java.util.Optional;
-import com.lumendome.node.tickets.RevocationKey;
-import com.lumendome.node.tickets.AccessChange;
-import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.FormatGate;
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.keys.Keys;
 import static com.lumendome.node.control.replica.LogWorld.ALL;
-import static com.lumendome.node.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.keys.Keys;
+import com.lumendome.node.keys.Ticket;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
+import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.RevocationKey;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -177,8 +175,7 @@ class LostTicketStoriesTest {
   void restoredImagesDoNotUndoARevocationThatOnlyASilentSiteHas() {
     TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
     world.run(100);
-    Map<String, SimulatedDisk> images =
-        world.backUp(List.of("r1", "r2", "r3", "o1", "s2"));
+    Map<String, SimulatedDisk> images = world.backUp(List.of("r1", "r2", "r3", "o1", "s2"));
     tickets.revoke("ann").orThrow();
     world.run(100);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);

@@ -28,7 +28,11 @@ final class RestoreHistory {
    * @param missedOne whether it lacked one that may have been committed
    */
   private record Sale(
-      TicketJudge.Admitted ticket, int revocationsBefore, long number, boolean followsAll, boolean missedOne) {}
+      TicketJudge.Admitted ticket,
+      int revocationsBefore,
+      long number,
+      boolean followsAll,
+      boolean missedOne) {}
 
   /** The number of a revocation that has certainly failed. */
   static final long NEVER = -1_000_000;
@@ -75,7 +79,9 @@ final class RestoreHistory {
         assertThat(site.apply(sale.ticket))
             .as("a revocation ends every earlier ticket")
             .isPresent();
-      } else if (later.isEmpty() && !(mayMerge && sale.missedOne) && (numbers.contains(sale.number) || sale.followsAll)) {
+      } else if (later.isEmpty()
+          && !(mayMerge && sale.missedOne)
+          && (numbers.contains(sale.number) || sale.followsAll)) {
         assertThat(site.apply(sale.ticket))
             .as("a later ticket works")
             .isNotEqualTo(Optional.of(Denial.Kind.TICKET));

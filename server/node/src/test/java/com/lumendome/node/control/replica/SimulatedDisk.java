@@ -81,7 +81,6 @@ final class SimulatedDisk implements LogDisk {
     sure = false;
   }
 
-
   @Override
   public void sync() throws IOException {
     check();

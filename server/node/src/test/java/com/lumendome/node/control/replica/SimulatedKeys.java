@@ -1,12 +1,12 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.tickets.AccessUpkeep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.node.tickets.AccessState;
+import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.node.tickets.KeyUse;
 import java.time.Duration;
 import java.time.Instant;

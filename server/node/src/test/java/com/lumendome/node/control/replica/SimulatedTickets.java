@@ -1,10 +1,9 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.ControlView;
-import com.lumendome.node.tickets.Precedence;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Ticket;
@@ -14,6 +13,7 @@ import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.AccessState;
 import com.lumendome.node.tickets.Denial;
+import com.lumendome.node.tickets.Precedence;
 import com.lumendome.node.tickets.RevocationKey;
 import com.lumendome.node.tickets.TicketJudge;
 import java.io.IOException;
