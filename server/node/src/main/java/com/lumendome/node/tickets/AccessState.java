@@ -22,7 +22,7 @@ import com.lumendome.node.tickets.AccessChange.Revocation;
 import com.lumendome.node.tickets.AccessChange.Sales;
 import com.lumendome.node.tickets.AccessChange.SalesMayBeLost;
 import com.lumendome.node.tickets.AccessChange.SiteDisk;
-import com.lumendome.node.tickets.RevocationTable.Key;
+import com.lumendome.node.tickets.RevocationTable.ShortDigest;
 import com.lumendome.node.upgrade.OldKeyNotes;
 import com.lumendome.node.upgrade.OldTickets;
 import java.io.DataInput;
@@ -168,7 +168,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
    * outlive that one, so it gets a fresh id, like a repeated revocation.
    */
   private void takeBack(LostRevocation lost, long index) {
-    Key key = new Key(lost.word0(), lost.word1());
+    ShortDigest key = new ShortDigest(lost.word0(), lost.word1());
     List<Long> known = revocations.ids(key);
     if (!known.contains(lost.ids().getFirst())) {
       List<Long> ids = new ArrayList<>(lost.ids());
@@ -179,20 +179,20 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     }
   }
 
-  private void add(Key key, long index, List<Long> ids) {
+  private void add(ShortDigest key, long index, List<Long> ids) {
     revocations.add(key, serialAt(index), ids);
     latestSerial = serialAt(index);
   }
 
-  private void addOld(Key key, long serial) {
+  private void addOld(ShortDigest key, long serial) {
     if (serial > horizon.floor()) {
       revocations.addFromBeforeGate(key, serial);
       latestSerial = Math.max(latestSerial, serial);
     }
   }
 
-  private static Key keyOf(String key) {
-    return Key.of(RevocationTable.digest(key));
+  private static ShortDigest keyOf(String key) {
+    return ShortDigest.of(RevocationTable.digest(key));
   }
 
   @Override
@@ -216,7 +216,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     return changes.stream().<Lost>map(change -> new Repeat(Json.write(change))).toList();
   }
 
-  private synchronized boolean hasRevocation(Key key, long id) {
+  private synchronized boolean hasRevocation(ShortDigest key, long id) {
     return revocations.ids(key).contains(id);
   }
 
@@ -232,14 +232,14 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
 
   /** Of the latest revocation under any of these keys, or 0. */
   synchronized long revocationSerial(List<Digest> under) {
-    return under.stream().map(Key::of).mapToLong(revocations::serial).max().orElse(0);
+    return under.stream().map(ShortDigest::of).mapToLong(revocations::serial).max().orElse(0);
   }
 
   /** The serial of the latest revocation that ends this ticket, or 0. */
   public synchronized long revocationOf(Ticket ticket, List<Digest> under) {
     long ending = 0;
     for (Digest digest : under) {
-      Key key = Key.of(digest);
+      ShortDigest key = ShortDigest.of(digest);
       if (revocations.serial(key) > ending && !follows(ticket, key)) {
         ending = revocations.serial(key);
       }
@@ -247,7 +247,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     return ending;
   }
 
-  private boolean follows(Ticket ticket, Key key) {
+  private boolean follows(Ticket ticket, ShortDigest key) {
     String cluster = state.clusterId();
     long revoked = revocations.serial(key);
     Ticket.Follows named = ticket.follows();
@@ -284,7 +284,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
 
   /** Of the revocations that a ticket under these keys follows, if it is sold now. */
   synchronized List<Long> revocationIds(List<Digest> under) {
-    return under.stream().flatMap(key -> revocations.ids(Key.of(key)).stream()).toList();
+    return under.stream().flatMap(key -> revocations.ids(ShortDigest.of(key)).stream()).toList();
   }
 
   /**

@@ -24,9 +24,9 @@ final class RevocationTable {
   private static final int FEWEST_SLOTS = 16;
 
   /** As much of a key's digest as is kept. */
-  record Key(long word0, long word1) {
-    static Key of(Digest digest) {
-      return new Key(digest.word0(), digest.word1());
+  record ShortDigest(long word0, long word1) {
+    static ShortDigest of(Digest digest) {
+      return new ShortDigest(digest.word0(), digest.word1());
     }
   }
 
@@ -42,23 +42,23 @@ final class RevocationTable {
   }
 
   /** 0 if there is none. */
-  long serial(Key key) {
+  long serial(ShortDigest key) {
     return slots[find(key.word0, key.word1) + 2];
   }
 
-  long id(Key key) {
+  long id(ShortDigest key) {
     return slots[find(key.word0, key.word1) + 3];
   }
 
   /** Does nothing if the key has a higher serial. */
-  void raise(Key key, long serial, long id) {
+  void raise(ShortDigest key, long serial, long id) {
     raise(key.word0, key.word1, serial, id);
   }
 
-  Stream<Key> keysAbove(long serial) {
+  Stream<ShortDigest> keysAbove(long serial) {
     return IntStream.iterate(0, at -> at < slots.length, at -> at + SLOT)
         .filter(at -> slots[at + 2] > serial)
-        .mapToObj(at -> new Key(slots[at], slots[at + 1]));
+        .mapToObj(at -> new ShortDigest(slots[at], slots[at + 1]));
   }
 
   /** Drops the revocations with this serial or a lower one. */

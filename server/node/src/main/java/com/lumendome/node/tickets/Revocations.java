@@ -1,6 +1,6 @@
 package com.lumendome.node.tickets;
 
-import com.lumendome.node.tickets.RevocationTable.Key;
+import com.lumendome.node.tickets.RevocationTable.ShortDigest;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -28,21 +28,21 @@ final class Revocations {
   }
 
   /** Of the latest, or 0. */
-  long serial(Key key) {
+  long serial(ShortDigest key) {
     return latest.serial(key);
   }
 
-  boolean isFromBeforeGate(Key key) {
+  boolean isFromBeforeGate(ShortDigest key) {
     return latest.id(key) == RevocationTable.NO_ID;
   }
 
   /** Of the latest. One from before the gate goes by its serial. */
-  long id(Key key) {
+  long id(ShortDigest key) {
     return isFromBeforeGate(key) ? latest.serial(key) : latest.id(key);
   }
 
   /** The latest first. */
-  List<Long> ids(Key key) {
+  List<Long> ids(ShortDigest key) {
     List<Long> ids = new ArrayList<>();
     if (serial(key) > 0) {
       ids.add(id(key));
@@ -53,12 +53,12 @@ final class Revocations {
     return ids;
   }
 
-  void addFromBeforeGate(Key key, long serial) {
+  void addFromBeforeGate(ShortDigest key, long serial) {
     latest.raise(key, serial, RevocationTable.NO_ID);
   }
 
   /** Puts these ids, the latest first, before those that the key has. */
-  void add(Key key, long serial, List<Long> news) {
+  void add(ShortDigest key, long serial, List<Long> news) {
     List<Long> ids =
         Stream.concat(news.stream(), ids(key).stream()).distinct().limit(MOST_IDS).toList();
     latest.raise(key, serial, ids.getFirst());
@@ -67,7 +67,7 @@ final class Revocations {
     }
   }
 
-  Stream<Key> keysAbove(long serial) {
+  Stream<ShortDigest> keysAbove(long serial) {
     return latest.keysAbove(serial);
   }
 
@@ -88,7 +88,7 @@ final class Revocations {
     earlier = pastGate ? RevocationTable.readFrom(in, true) : new RevocationTable();
   }
 
-  private static Key placeOf(Key key, int age) {
-    return new Key(key.word0() + age, key.word1());
+  private static ShortDigest placeOf(ShortDigest key, int age) {
+    return new ShortDigest(key.word0() + age, key.word1());
   }
 }
