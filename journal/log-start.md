@@ -13,6 +13,7 @@ Two members that are sure of their disks start the log. Otherwise every node mus
 | Telling generations apart | Their number and a random epoch, in every Raft message | The number alone, or one that names the pair of members. Two restores of one backup repeat either, and then Raft's terms and indexes collide |
 | A member that finds no leader | Joins again after 5 s | Stepping out at a message of another generation. A member that can send and not hear would break up every election of the other two |
 | Parted copies that answer | Merged into the new generation's first snapshot | Handing back afterwards. A parted member may be needed for the majority that its own proposals wait for |
+| A folder that a member left behind, whose witness still lives | A member that joins unsure has the other two commit an entry, which the old folder lacks | A token for each disk that both peers store, which needs a new record and a new message. A witness that expires after five minutes, which proves nothing and makes every longer stop a reboot |
 | A new cluster on one machine | A stopped node's folder answers for it | The command for every node that is listed and not started, which the walk-through and most scripts would need |
 
 A folder answers for a node only if the node's address is this machine's, and the member can see the copy of every node that says it has one. So containers that share the host's network do not take each other for empty.

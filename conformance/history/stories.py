@@ -122,7 +122,9 @@ def lost_disks(trial: Trial) -> None:
                 with trial.outage(f"{how} {members[0]}, while {behind} is behind", 2):
                     time.sleep(8)
             else:
-                _rebuild(trial, silent=SITES[:1] * (lost == 2 and how == "wipe"))
+                _wait_for_silent_site(trial)
+                if lost == 3 and how == "wipe":
+                    _rebuild(trial)
             trial.recover()
             time.sleep(2)
 
@@ -146,12 +148,11 @@ def lost_rack(trial: Trial) -> None:
         trial.bed.start(*rack)
         with trial.outage("a rack is lost", 2, ORIGINS[0]):
             time.sleep(20)
-        _rebuild(trial, silent=[])
         trial.recover()
 
 
 def restores(trial: Trial) -> None:
-    """All nodes but one site go back to a backup. After one of files, that site starts last."""
+    """All nodes but one site go back to a backup. That site starts last."""
     with _under_load(trial, watched=False):
         for how in trial.random.sample(RESTORES * 2, 4):
             keeper = trial.random.choice(SITES)
@@ -160,14 +161,13 @@ def restores(trial: Trial) -> None:
             trial.workload.stop()
             trial.operate(0, "revoke", "--viewer", "nobody")  # so the keeper has all before it
             trial.harm(how, *restored)
-            if how == "roll back":
-                trial.harm("kill", keeper)
+            trial.harm("kill", keeper)
             trial.bed.start(*restored)
             with trial.outage(f"{how} all but {keeper}", 2, *FOLLOWERS):
                 time.sleep(20)
                 trial.clients.revoke("nobody")
                 trial.workload.show_telling_tickets()
-            _rebuild(trial, silent=[])
+            trial.note("status names the site", f"waits for {keeper}." in trial.status())
             trial.recover()
             trial.workload.start_customers()
             trial.workload.start_operators()
@@ -194,13 +194,16 @@ def lost_sales(trial: Trial) -> None:
     trial.settle()
 
 
-def _rebuild(trial: Trial, silent: list[str]) -> None:
+def _wait_for_silent_site(trial: Trial) -> None:
+    trial.harm("pause", SITES[0])
+    trial.bed.start(*(member for member in REGISTRARS if member not in trial.bed.running))
+    trial.wait_for("status names the site", lambda: f"waits for {SITES[0]}." in trial.status())
+    trial.operate(3, "control rebuild")
+
+
+def _rebuild(trial: Trial) -> None:
     trial.revive()
-    trial.wait_for("status asks for a rebuild", lambda: "rebuild" in trial.status())
-    for site in silent:
-        trial.harm("pause", site)
-        trial.operate(3, "control rebuild")
-        trial.revive()
+    trial.wait_for("status asks for a rebuild", lambda: "never held" in trial.status())
     trial.operate(0, "control rebuild")
 
 

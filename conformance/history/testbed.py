@@ -121,10 +121,10 @@ class Testbed:
         shutil.copytree(self.folder / "backups" / node, self.data(node))
 
     def restore_image(self, node: str) -> None:
-        """The log goes back in the very file that it was, and the node is as after a reboot."""
+        """The log goes back in the very file that it was, as with an image of the disk."""
         log, kept = self.data(node) / LOG, self.folder / "backups" / f"{node}.log"
         kept.write_bytes((self.folder / "backups" / node / LOG).read_bytes())
-        log.unlink()  # a change to the folder ends the era of its seal, as a reboot does
+        log.unlink()
         log.hardlink_to(kept)
 
     def set_aside(self, node: str) -> None:

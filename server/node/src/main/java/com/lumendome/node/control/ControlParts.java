@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.control.history.MemberDisks;
 import com.lumendome.node.map.MapState;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.showings.Showings;
@@ -18,6 +19,7 @@ public final class ControlParts {
         Showings.KIND,
         PlacementState.KIND,
         MapState.KIND,
-        LostChanges.KIND);
+        LostChanges.KIND,
+        MemberDisks.KIND);
   }
 }

@@ -1,19 +1,23 @@
 package com.lumendome.node.control.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.ControlState;
+import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.history.LogChange;
 import com.lumendome.node.control.history.LogDisk;
 import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.history.LogSnapshot;
+import com.lumendome.node.control.history.MemberDisks;
 import com.lumendome.node.control.wire.FeedPage;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogFeed;
@@ -369,9 +373,7 @@ public final class LogMember extends LogReplica {
 
   private CompletableFuture<String> joinWith(int mine, LogCensus peers) {
     boolean ofOtherGeneration = !peers.answers().containsKey(self);
-    boolean lags =
-        ofOtherGeneration || peers.of(peers.best()).last().compareTo(storage.history().last()) > 0;
-    String best = lags ? peers.best() : self;
+    boolean vouched = sure && !ofOtherGeneration;
     // It cannot tell which of its last entries the generation before has committed.
     CompletableFuture<?> handedBack =
         ofOtherGeneration && storage.history().last().index() > 0
@@ -381,21 +383,59 @@ public final class LogMember extends LogReplica {
         .whenComplete(
             (_, failure) ->
                 parted = failure != null && failure.getCause() instanceof HandBack.NotWelcome)
-        .thenCompose(_ -> copyOf(best, peers))
-        .thenApply(
-            history -> {
-              ControlState next = prepare(history);
-              LogCensus losers = peers.losersTo(next.ancestry().after(history.entries()));
-              if (losers.count() > 0) {
-                parted = true;
-                throw new LogUnavailableException(LogRebuild.parted(losers.names(), best));
-              }
-              startedCold |=
-                  !hasVoted
-                      && next.index() > 0
-                      && peers.where(node -> node.leader() != null).count() == 0;
-              return vote(mine, history, peers.highestTerm(), next);
+        .thenCompose(_ -> vouched ? completedFuture(peers) : announceDisk(peers))
+        .thenCompose(
+            now -> {
+              String best =
+                  ofOtherGeneration
+                          || now.of(now.best()).last().compareTo(storage.history().last()) > 0
+                      ? now.best()
+                      : self;
+              return copyOf(best, now)
+                  .thenApply(history -> joinOn(mine, history, best, now, vouched));
             });
+  }
+
+  /** See {@link MemberDisks}. It gives the peers' answers from after that. */
+  private CompletableFuture<LogCensus> announceDisk(LogCensus peers) {
+    if (peers.of(peers.best()).last().index() == 0) {
+      return completedFuture(peers);
+    }
+    List<String> names = List.copyOf(peers.answers().keySet());
+    return caller
+        .propose(caller.read(), MemberDisks.KIND, self.getBytes(UTF_8))
+        // Before the gate it is refused, but is an entry all the same.
+        .thenApply(outcome -> outcome instanceof Outcome.Refused ? outcome : outcome.orThrow())
+        .thenCompose(_ -> ask(names, CENSUS_MS))
+        .thenApply(
+            members -> {
+              Generation joined = peers.of(peers.best()).generation();
+              LogCensus now = members.among(names).where(it -> it.generation().isSameAs(joined));
+              if (now.count() < peers.count()) {
+                throw new LogUnavailableException("it is catching up");
+              }
+              return now;
+            });
+  }
+
+  private String joinOn(
+      int mine, LogHistory history, String source, LogCensus peers, boolean vouched) {
+    ControlState next = prepare(history);
+    if (vouched
+        && mine == attempt
+        && MemberDisks.lastJoin(self, next, history)
+            > MemberDisks.lastJoin(self, state, storage.history())) {
+      giveUpProof();
+      throw new LogUnavailableException("it has run on another disk since it left this one");
+    }
+    LogCensus losers = peers.losersTo(next.ancestry().after(history.entries()));
+    if (losers.count() > 0) {
+      parted = true;
+      throw new LogUnavailableException(LogRebuild.parted(losers.names(), source));
+    }
+    startedCold |=
+        !hasVoted && next.index() > 0 && peers.where(node -> node.leader() != null).count() == 0;
+    return vote(mine, history, peers.highestTerm(), next);
   }
 
   CompletableFuture<LogHistory> copyOf(String node, LogCensus census) {

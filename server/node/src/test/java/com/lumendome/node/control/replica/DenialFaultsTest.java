@@ -319,7 +319,11 @@ class DenialFaultsTest {
     private boolean allWork() {
       return nodes().stream()
           .map(world::log)
-          .allMatch(log -> log.caughtUp() && log.health().hearsLeader());
+          .allMatch(
+              log ->
+                  log.caughtUp()
+                      && log.health().hearsLeader()
+                      && log.state.generation().equals(world.log("r1").state.generation()));
     }
 
     private void count(String what, int more) {

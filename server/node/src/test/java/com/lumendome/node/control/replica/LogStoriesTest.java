@@ -159,6 +159,29 @@ class LogStoriesTest {
     world.assertAllHave(1L);
   }
 
+  /** The machine that it left has not rebooted, so the witness there vouches for the old folder. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatMovesBackToAFolderThatItLeftBehind(boolean compacted) {
+    SimulatedDisk leftBehind = world.disks.get("r1").withMemory();
+    world.restartOn("r1", new SimulatedDisk());
+    world.assertAllHave();
+    if (compacted) {
+      world.lengthen();
+    }
+    world.kill("r3");
+    world.commit(1);
+    List.of("r2", "s1", "s2").forEach(world::kill);
+    world.restartOn("r1", leftBehind);
+    world.restartOn("o1", new SimulatedDisk());
+    world.start("r3");
+
+    world.assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("waits for r2");
+    List.of("r2", "s1", "s2").forEach(world::start);
+    world.assertAllHave(1L);
+  }
+
   @Test
   void twoLostDisksNeedEveryNodeOrTheOperatorAndKeepTheIdAndNumbersOn() {
     String cluster = world.log("o1").clusterId();
