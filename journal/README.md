@@ -17,6 +17,7 @@ the fix, what was tried in vain, and its test.
 | [Tickets](tickets.md) | Passes in place of renewal, the selling origin's clock, and serials for revocations |
 | [Object storage](object-store.md) | Origins serve from a bucket, and an ordinary cache fans a showing out |
 | [Sale by commit](sale-by-commit.md) | Only a commit puts a show on sale, and a request travels in the show's own folder |
+| [Warming from the log](warming-from-the-log.md) | Pins follow from the orders alone, and a show is whole by its extents' own lengths |
 | [Real paths](real-paths.md) | BBR, restarted when it settles too low; writes planned by each path's pace; TCP modelled packet by packet |
 | [Far network](far-network.md) | TCP's batches through the runner, not a veth with steered interrupts |
 | [Far herding](far-herding.md) | Answers pass media, queues follow what a path has carried, and the tick and writers go before handshakes |

@@ -142,8 +142,11 @@ class Faults:
     def _lumen(self, fault: Fault, _machines: list[Machine], _hold: Callable[[], None]) -> None:
         file = str(self._deployment.file)
         trouble = ""
+        began = time.monotonic()
         try:
             self._deployment.lumen(*(word.replace("CLUSTER", file) for word in fault.arguments))
+            if 0 < fault.for_s < (took_s := time.monotonic() - began):
+                trouble = f"it took {took_s:.1f} s, and may take {fault.for_s} s"
         except OSError as error:
             trouble = str(error)
         self.outcomes.append(Operated(now(), " ".join(["lumen", *fault.arguments]), trouble))

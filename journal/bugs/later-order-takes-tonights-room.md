@@ -12,4 +12,6 @@
 
 **Cost.** Up to 1,000 plans for one forecast. It takes each show to arrive at once, so it may warn of a slow order that would in fact give way. That is why it never refuses an order.
 
-**Test.** `WarmIT.anOrderForALaterDaySaysIfItTakesTheRoomOfTonights`.
+**The last fix.** That was only a warning. Since [warming follows the log](../warming-from-the-log.md), room goes to the show that is wanted first, whichever is warm. So the later order gives way for the night, and is fetched again in time.
+
+**Test.** `WarmPlanTest.anOrderForALaterDayGivesWayToTonightsAndHasItsRoomInTime`, and `WarmIT.anOrderForALaterDayGivesWayToTonightsAndNoneTakesAWarmShowsRoomUnasked`.

@@ -12,6 +12,8 @@
 
 **Rejected.** To check each extent's table against its length at every survey reads 92 KB for each, and the last tile's length is not in it.
 
-**Limit.** On a site of several machines, what a machine holds of its siblings' part can hide a short file. No tile is ever served wrong, since each read is checked.
+**The second fix had one too.** On a site of several machines, what a machine held of its siblings' part could hide a short file.
 
-**Test.** `WarmIT#alsoTheEndOfAFileThatAPowerCutHasLeftShort`.
+**The last fix** compares no sums. Each extent's header has its length, and a shorter file counts as empty; see [the decision](../warming-from-the-log.md).
+
+**Test.** `WarmIT#alsoTheEndOfAFileThatAPowerCutHasLeftShort` and `WarmIT#aMachineIsListedByThePartThatItOwnsNow`.

@@ -197,8 +197,7 @@ class OperatorTasksIT {
         .hasSize(2)
         .anyMatch(line -> line.endsWith(sold));
 
-    assertThat(lumen(0, "warm", "late", "s2", "--replace"))
-        .contains("s2 no longer holds all of show");
+    assertThat(lumen(0, "warm", "late", "s2", "--replace")).contains("s2 gives up show");
     assertThat(lumen(0, "warm")).containsPattern("s2 +late +100%");
   }
 

@@ -12,7 +12,6 @@ import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.edge.server.feeding.FeedingWire;
-import com.lumendome.edge.server.shows.Warmer.Progress;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.ClusterFile;
@@ -23,32 +22,36 @@ import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
-import com.lumendome.testing.KnownBug;
+import com.lumendome.origin.Publisher;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What `warm` and `unpublish` say of a site's disk, against what is on it. A second takes 0.2 MB.
@@ -175,15 +178,18 @@ class WarmIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void alsoTheEndOfAFileThatAPowerCutHasLeftShort(boolean anotherIsGone) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void alsoTheEndOfAFileThatAPowerCutHasLeftShort(boolean anotherIsGone, boolean byOneByte)
+      throws Exception {
     start(100, "");
     String show = publish("encore", 40, 1);
     lumen(0, "warm", "encore");
     started.removeLast().close();
     Path extent = cached(show).resolve("0.sharp");
     long whole = Files.size(extent);
-    Files.write(extent, Arrays.copyOf(Files.readAllBytes(extent), (int) whole / 2));
+    Files.write(
+        extent,
+        Arrays.copyOf(Files.readAllBytes(extent), (int) (byOneByte ? whole - 1 : whole / 2)));
     if (anotherIsGone) {
       Files.delete(cached(show).resolve("1.sharp"));
     }
@@ -236,25 +242,25 @@ class WarmIT {
     assertThat(lumen(3, "warm")).containsPattern("late +0% +no room").contains("(soon)");
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 3", "3, 0"})
-  void anOrderForALaterDaySaysIfItTakesTheRoomOfTonights(int afterHours, int status)
-      throws IOException {
+  @Test
+  void anOrderForALaterDayGivesWayToTonightsAndNoneTakesAWarmShowsRoomUnasked() throws IOException {
     start(3, "");
-    publish("tonight", 10, 1);
+    String tonight = publish("tonight", 10, 1);
     publish("weekend", 10, 2);
+    publish("now", 10, 3);
     OffsetDateTime now = OffsetDateTime.now(ZoneOffset.UTC);
-    lumen(0, "warm", "tonight", "--at=" + now.plusHours(1), "--by=" + now.plusHours(2));
+    lumen(0, "warm", "weekend", "--by=" + now.plusDays(2));
 
-    String said =
-        lumen(
-            status,
-            "warm",
-            "weekend",
-            "--at=" + now.plusHours(afterHours),
-            "--by=" + now.plusDays(2));
+    assertThat(lumen(3, "warm", "now"))
+        .contains("both this show and weekend", "no order was given");
+    assertThat(lumen(0, "warm")).containsPattern("weekend +100%").doesNotContain("now");
 
-    assertThat(said.contains("both this show and tonight")).isEqualTo(status == 3);
+    // As if it had been given before the other, and began now.
+    long nowMs = System.currentTimeMillis();
+    order(
+        new WarmOrder(
+            List.of(tonight), List.of(), List.of(), nowMs, nowMs, nowMs + 7_200_000, 0, false));
+    await().atMost(WAIT).until(() -> segments(tonight) == 10);
   }
 
   @Test
@@ -273,24 +279,66 @@ class WarmIT {
     await().atMost(WAIT).until(() -> segments(show) == 10);
   }
 
-  /** The second order is put to the site as a command that waits puts it, again and again. */
   @Test
   void aTimedOrderSetsItsRateThoughAnotherWasGivenAfterIt() throws IOException {
     start(100, "");
-    String show = publish("encore", 10, 1);
+    List<String> show = List.of(publish("encore", 10, 1));
     long nowMs = System.currentTimeMillis();
-    String slowly =
-        "/v1/warm/%s?spare_recent=1&mbps=0.001&given_ms=%d".formatted(show, nowMs - 60_000);
-    WarmOrder timed = new WarmOrder(show, List.of(), nowMs - 120_000, nowMs, nowMs, 400, false);
+    order(new WarmOrder(show, List.of(), List.of(), nowMs - 120_000, nowMs, nowMs, 400, false));
+    order(new WarmOrder(show, List.of(), List.of(), nowMs - 60_000, 0, nowMs, 0.001, false));
+
+    await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
+  }
+
+  @Test
+  void aRequestAtOneEdgeIsAnOrderInTheLogWhichItsCancelEnds() throws IOException {
+    start(100, "");
+    String path = "/v1/warm/" + publish("encore", 10, 1);
     try (OperatorClient operator = new OperatorClient(ClusterFile.read(file()), WAIT)) {
-      operator.post("s1", slowly, Map.of(), Progress.class);
+      operator.post("s1", path + "?mbps=0.001", Map.of(), Object.class);
+      assertThat(lumen(0, "warm")).contains("under way");
 
-      order(timed);
+      assertThat(operator.post("s1", path + "/cancel", Map.of(), Boolean.class)).isTrue();
+      assertThat(lumen(0, "warm")).doesNotContain("encore");
 
-      await().atMost(WAIT).until(() -> lumen(0, "warm").contains("100%"));
-      assertThat(operator.post("s1", slowly, Map.of(), Progress.class))
-          .isEqualTo(new Progress(10, 10));
+      await()
+          .atMost(WAIT)
+          .until(
+              () ->
+                  operator
+                      .post("s1", path, Map.of(), Object.class)
+                      .equals(Map.of("done", 10, "total", 10)));
     }
+  }
+
+  /** The last release remembered 200 warmings, and so began again with the first. */
+  @Test
+  void aSiteWarmsHundredsOfOrdersOnceAndThenRests() throws IOException {
+    start(100, "");
+    List<String> shows = new ArrayList<>();
+    for (int show = 0; show < 210; show++) {
+      shows.add(
+          new Publisher(folder.resolve("shows"))
+              .publish("show" + show, 1, 1, 1e-4, _ -> {})
+              .id()
+              .toString());
+    }
+    await()
+        .atMost(WAIT)
+        .until(() -> lumen(0, "shows").lines().filter(it -> it.startsWith("show")).count() == 210);
+    long nowMs = System.currentTimeMillis();
+    order(
+        shows.stream()
+            .map(it -> new WarmOrder(List.of(it), List.of(), List.of(), nowMs, 0, nowMs, 0, false))
+            .toArray(WarmOrder[]::new));
+
+    await()
+        .atMost(WAIT.multipliedBy(3))
+        .during(Duration.ofSeconds(3))
+        .until(
+            () ->
+                lumen(0, "warm").lines().filter(it -> it.matches(".* 100% +whole .*")).count()
+                    == 210);
   }
 
   /** The first segment of each job comes at once, and the next one after 27 minutes. */
@@ -299,7 +347,9 @@ class WarmIT {
     start(100, "");
     String show = publish("encore", 10, 1);
     long nowMs = System.currentTimeMillis();
-    order(new WarmOrder(show, List.of(), nowMs - 120_000, 0, nowMs, 0.001, false));
+    order(
+        new WarmOrder(
+            List.of(show), List.of(), List.of(), nowMs - 120_000, 0, nowMs, 0.001, false));
     await().atMost(WAIT).until(() -> segments(show) == 1);
 
     lumen(0, "showing schedule", "encore", "--name=gala", "--in-s=" + (24 * 3_600 - 60));
@@ -320,9 +370,58 @@ class WarmIT {
     String show = publish("encore", 3, 1);
     long nowMs = System.currentTimeMillis();
 
-    order(new WarmOrder(show, List.of("replaced", "site:oslo"), nowMs, 0, nowMs, 0, false));
+    order(
+        new WarmOrder(
+            List.of(show), List.of("replaced"), List.of("oslo"), nowMs, 0, nowMs, 0, false));
 
     await().atMost(WAIT).until(() -> segments(show) == 3);
+  }
+
+  /** The first machine warms the whole show, and then gets a sibling. */
+  @Test
+  void aMachineIsListedByThePartThatItOwnsNow() throws Exception {
+    InProcess.init(folder, 2);
+    List<String> machines =
+        ClusterFile.read(file()).sites().stream()
+            .map(
+                it ->
+                    "{id: %s, address: '%s', viewer_address: '%s'}"
+                        .formatted(it.id(), it.member().address(), it.viewerAddress()))
+            .toList();
+    String oslo =
+        Files.readString(file())
+            .replaceFirst(
+                "(?ms)^sites:.*", "sites: [{id: oslo, link_mbps: 100, edges: [EDGES]}]\n");
+    Files.writeString(file(), oslo.replace("EDGES", machines.getFirst()));
+    startNodes();
+    String show = publish("encore", 160, 1);
+    lumen(0, "warm", "encore");
+    Files.writeString(file(), oslo.replace("EDGES", String.join(", ", machines)));
+    lumen(0, "map apply");
+    started.addFirst(InProcess.start(file(), "s2", Role.EDGE));
+    Callable<Boolean> bothAreWhole =
+        () -> lumen(0, "warm").lines().filter(it -> it.contains("100%")).count() == 2;
+    await().atMost(WAIT).ignoreExceptions().until(bothAreWhole);
+
+    // What it still holds of its sibling's part must not make up for these.
+    Map<Path, Long> sizes = new HashMap<>();
+    for (int stretch = 0; stretch < 5; stretch++) {
+      Path extent = cached(show).resolve(stretch + ".sharp");
+      sizes.put(extent, Files.size(extent));
+      try (FileChannel cut = FileChannel.open(extent, StandardOpenOption.WRITE)) {
+        cut.truncate(cut.size() - 1);
+      }
+    }
+    await().atMost(WAIT).until(bothAreWhole);
+    long owned =
+        sizes.entrySet().stream()
+            .filter(it -> it.getKey().toFile().length() >= it.getValue())
+            .count();
+    assertThat(owned).isBetween(1L, 4L);
+
+    Folders.delete(cached(show));
+    await().atMost(WAIT).until(bothAreWhole);
+    assertThat(sizes.keySet()).filteredOn(Files::exists).hasSize((int) owned);
   }
 
   /** The other show cannot be read, so it keeps each place that it gets until it gives up. */
@@ -361,7 +460,7 @@ class WarmIT {
     await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
   }
 
-  /** At this rate the first version never arrives, so the command never gets to the second. */
+  /** At this rate neither version arrives. */
   @Test
   void aCommandThatWaitsHasOrderedEveryVersionAndACancelEndsThemAll() throws Exception {
     start(100, "");
@@ -381,25 +480,30 @@ class WarmIT {
     await().atMost(WAIT).until(() -> !lumen(0, "warm").contains("encore"));
   }
 
+  /** The last segment of each cannot be read until the cancel has reached the site. */
   @Test
-  @KnownBug(journal = "warm-revives-cancelled-version", failsWith = "the cancelled version")
   void aCancelByIdEndsOneOfThem() throws Exception {
     start(100, "");
     String earlier = publish("encore", 3, 1);
     lumen(0, "ticket", "encore", "ann");
     String newest = publish("encore", 3, 2);
-    Path last = folder.resolve("shows/" + newest + "/2/5.pack");
-    Path aside = Files.move(last, folder.resolve("aside"));
-    Files.createSymbolicLink(last, folder.resolve("later"));
+    Path later = folder.resolve("later");
+    for (String show : List.of(earlier, newest)) {
+      Path last = folder.resolve("shows/" + show + "/2/5.pack");
+      Files.move(last, Files.createDirectories(folder.resolve("aside")).resolve(show));
+      Files.createSymbolicLink(last, later.resolve(show));
+    }
     CompletableFuture<String> warm =
         CompletableFuture.supplyAsync(() -> lumen(0, "warm", "encore"), Thread::startVirtualThread);
-    await().atMost(WAIT).until(() -> segments(newest) == 2);
+    await().atMost(WAIT).until(() -> segments(newest) == 2 && segments(earlier) == 2);
 
     lumen(0, "warm", earlier, "--cancel");
-    Files.move(aside, folder.resolve("later"));
+    await().atMost(WAIT).until(() -> !lumen(0, "warm").contains(earlier));
+    Files.move(folder.resolve("aside"), later);
 
-    warm.get();
-    assertThat(segments(earlier)).as("the cancelled version").isZero();
+    assertThat(warm.get()).contains(earlier + " was cancelled");
+    assertThat(List.of(segments(newest), segments(earlier))).containsExactly(3L, 2L);
+    assertThat(lumen(0, "warm")).doesNotContain(earlier);
   }
 
   /** Past the first segment of each, they are 29 Mbit together. */
@@ -475,35 +579,6 @@ class WarmIT {
     assertThat(lumen(0, "warm")).doesNotContain("100%");
   }
 
-  @ParameterizedTest
-  @CsvSource({"0, 97, 100", "1, 45, 55"})
-  void aWarmingThatVersion040NotedCountsAgainstTheWholeShow(int lost, int least, int most)
-      throws Exception {
-    start(100, "");
-    String show = publish("encore", 64, 1);
-    lumen(0, "warm", "encore");
-    lumen(0, "warm", "encore", "--cancel");
-    started.removeLast().close();
-    long bytes = 0;
-    for (int extent = 0; extent < 4; extent++) {
-      Path stored = cached(show).resolve(extent / 2 + (extent % 2 == 0 ? ".base" : ".sharp"));
-      if (extent / 2 < lost) {
-        Files.delete(stored);
-      } else {
-        bytes += Files.size(stored);
-      }
-    }
-    Files.writeString(
-        folder.resolve("data/s1/warmed.json"),
-        "[{\"id\":\"%s\",\"title\":\"encore\",\"bytes\":%d,\"at\":\"2027-01-01T00:00:00Z\"}]"
-            .formatted(show, bytes));
-    startSite();
-
-    String listed = await().atMost(WAIT).until(() -> lumen(0, "warm"), text -> text.contains("%"));
-    assertThat(Integer.parseInt(listed.replaceFirst("(?s).*?([0-9]+)%.*", "$1")))
-        .isBetween(least, most);
-  }
-
   @Test
   void ifOnlyOneVersionFitsItIsTheNewestAndTheCommandFails() throws IOException {
     start(3, "");
@@ -513,11 +588,11 @@ class WarmIT {
 
     assertThat(lumen(3, "warm", "--replace", "encore")).contains("no room for all the versions");
     assertThat(segments(newest)).isEqualTo(10);
+    assertThat(lumen(0, "warm")).containsOnlyOnce("encore");
   }
 
-  /** The second site needs 31 s for the earlier version, and the first goes on meanwhile. */
   @Test
-  void alsoIfTheOtherIsLostWhileASlowerSiteIsWaitedFor() throws IOException {
+  void alsoIfAnotherSiteHasRoomForBoth() throws IOException {
     start(2, "cache_disk_mb: 5", "");
     started.add(InProcess.start(file(), "s2", Role.EDGE));
     publish("encore", 20, 1);
@@ -525,7 +600,7 @@ class WarmIT {
     lumen(0, "warm", "encore", "s1");
     publish("encore", 20, 2);
 
-    assertThat(lumen(3, "warm", "--replace", "--mbps=2", "encore")).contains("no room");
+    assertThat(lumen(3, "warm", "--replace", "encore")).contains("no room");
   }
 
   @Test
@@ -616,9 +691,9 @@ class WarmIT {
     startSite();
   }
 
-  private void order(WarmOrder order) {
+  private void order(WarmOrder... orders) {
     try (ControlClient log = new ControlClient(ClusterFile.read(file()))) {
-      PlacementState.order(log, order).join().orThrow();
+      Stream.of(orders).forEach(order -> PlacementState.order(log, order).join().orThrow());
     }
   }
 

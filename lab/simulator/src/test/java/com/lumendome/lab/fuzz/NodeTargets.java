@@ -3,7 +3,6 @@ package com.lumendome.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.server.shows.WarmedShowsDoor;
 import com.lumendome.edge.viewings.ViewingsDoor;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.CopyLabel;
@@ -35,11 +34,6 @@ final class NodeTargets {
       "msd":300,"played_ms":8,"bsa":1,"bsda":40,"last_stall":5,"quality_db":36.5,"moves":0,\
       "refusals":0,"pt":7,"mtp":null,"end":"left","cause":null}
       """;
-  private static final String WARMED =
-      """
-      [{"id":"%s","title":"encore","bytes":7,"at":"2027-01-01T00:00:00Z"}]
-      """
-          .formatted(SHOW);
   private static final String NEWS =
       """
       {"tag":"1f","viewers":{"keys":["%s/%<s"]}}
@@ -62,10 +56,6 @@ final class NodeTargets {
             "marks-of-age",
             "{\"heads\":{\"5\":{\"-7\":3},\"9\":{\"-7\":4,\"8\":1}}}",
             NodeTargets::marks),
-        target(
-            "warmed-shows",
-            WARMED,
-            input -> WarmedShowsDoor.warm(Files.write(own.resolve("warmed"), input))),
         target(
             "show-date",
             "2027-01-08T13:00:00Z\n",

@@ -208,16 +208,9 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
     return machine.keptBaseShares();
   }
 
-  /** How much each show takes on disk, after a look at the files of these. */
-  public CompletableFuture<Map<Digest, Long>> showBytesOnDisk(Collection<Digest> checked) {
-    return ask(
-        waiter ->
-            machine.recheckDisk(checked, () -> waiter.done().accept(machine.showBytesOnDisk())));
-  }
-
-  /** See {@link CacheMachine#worthOnDiskMs}. */
-  public CompletableFuture<Double> worthOnDiskMs(Digest show) {
-    return ask(waiter -> waiter.done().accept(machine.worthOnDiskMs(show)));
+  /** Completes once the disks have been asked what is left of these shows. */
+  public CompletableFuture<Boolean> recheckDisks(Collection<Digest> shows) {
+    return ask(waiter -> machine.recheckDisk(shows, () -> waiter.done().accept(true)));
   }
 
   public void place(PlacementJob job) {

@@ -6,6 +6,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,19 +18,37 @@ import java.util.zip.CRC32C;
  * is trusted: every read is checked, so a torn or rotten file costs only a fetch.
  *
  * <pre>
- * "LDX1" | a bit for each row that is full, u32 | 32 rows of entries | items, as they came
+ * length u32 | a bit for each row that is full, u32 | 32 rows of entries | items, as they came
  * entry: offset u32, or 0 | CRC32C of the item, xor its key, u32
  * </pre>
  *
- * The reader knows an item's <em>key</em> from the show's hashes. So an item that is intact but not
- * the one that is wanted, as in a file under a wrong name, fails the check too.
+ * The length is the file's own after its last write. A power cut may keep the header and lose the
+ * end, so a shorter file counts as empty.
+ *
+ * <p>The reader knows an item's <em>key</em> from the show's hashes. So an item that is intact but
+ * not the one that is wanted, as in a file under a wrong name, fails the check too.
  */
 final class ExtentFile implements Closeable {
   static final int ENTRY_BYTES = 2 * Integer.BYTES;
   static final int HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final int MAGIC = 0x4c445831;
-  private static final long MOST_BYTES = 1L << Integer.SIZE;
+  /** "LDX1", which release 0.6.1 has in place of the length. */
+  private static final long NO_LENGTH = 0x4c445831;
+
+  private static final long MOST_BYTES = (1L << Integer.SIZE) - 1;
+
+  private record Header(long length, int filled) {
+    static Header of(RandomReader file) throws IOException {
+      ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+      return file.fill(0, header)
+          ? new Header(Integer.toUnsignedLong(header.getInt()), header.getInt())
+          : new Header(0, 0);
+    }
+
+    boolean isCutTo(long size) {
+      return size < length && length != NO_LENGTH;
+    }
+  }
 
   /** One column of the row. Its bytes are those that remain in the buffer, which stays as it is. */
   record Item(int column, int key, ByteBuffer bytes) {
@@ -59,7 +78,8 @@ final class ExtentFile implements Closeable {
   /** A bit for each row that lacks nothing. */
   static int filled(Path path) throws IOException {
     try (RandomReader file = new RandomReader(path)) {
-      return filled(file);
+      Header header = Header.of(file);
+      return header.isCutTo(Files.size(path)) ? 0 : header.filled;
     }
   }
 
@@ -95,6 +115,13 @@ final class ExtentFile implements Closeable {
 
   /** Appends the items that the row lacks or has wrong, and returns what the extent is then. */
   Extent write(FileChannel channel, ExtentName name, List<Item> items) throws IOException {
+    Header before = Header.of(file);
+    if (before.isCutTo(channel.size())) {
+      // Its rows would point into what is appended now.
+      channel.truncate(0);
+      row.put(0, new byte[row.capacity()]);
+      before = new Header(0, 0);
+    }
     long size = channel.size();
     long start = Math.max(size, rowOffset(ExtentName.SEGMENTS));
     long end = start;
@@ -114,11 +141,11 @@ final class ExtentFile implements Closeable {
       append(channel, added, start, size);
       put(channel, row, rowOffset(slot));
     }
-    int before = filled(file);
+
     boolean full = IntStream.range(0, row.capacity() / ENTRY_BYTES).allMatch(this::has);
-    int filled = full ? before | 1 << slot : before & ~(1 << slot);
-    if (filled != before || size == 0) {
-      put(channel, ByteBuffer.allocate(HEADER_BYTES).putInt(MAGIC).putInt(filled).flip(), 0);
+    int filled = full ? before.filled | 1 << slot : before.filled & ~(1 << slot);
+    if (!new Header(end, filled).equals(before)) {
+      put(channel, ByteBuffer.allocate(HEADER_BYTES).putInt((int) end).putInt(filled).flip(), 0);
     }
     return new Extent(name, end, filled, 0);
   }
@@ -156,11 +183,6 @@ final class ExtentFile implements Closeable {
 
   private long rowOffset(int number) {
     return HEADER_BYTES + (long) number * row.capacity();
-  }
-
-  private static int filled(RandomReader file) throws IOException {
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
-    return file.fill(0, header) && header.getInt() == MAGIC ? header.getInt() : 0;
   }
 
   @Override

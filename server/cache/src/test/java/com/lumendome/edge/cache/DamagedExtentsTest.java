@@ -12,6 +12,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -23,6 +24,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Whatever happens to the files, a read gives the right bytes or fails, and a write mends it. */
 class DamagedExtentsTest {
@@ -89,6 +92,36 @@ class DamagedExtentsTest {
       assertMended(0);
       assertMended(1);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.sharp, 1", "0.base, 1", "0.sharp, 5000"})
+  void aFileThatHasLostItsEndCountsAsFullNoMoreThoughItGrowsAgain(String name, int lostBytes)
+      throws IOException {
+    write(0, Pieces.ALL);
+    write(1, Pieces.ALL);
+    byte[] whole = Files.readAllBytes(file(name));
+
+    Files.write(file(name), Arrays.copyOf(whole, whole.length - lostBytes));
+    assertThat(ExtentFile.filled(file(name))).isZero();
+
+    write(2, Pieces.ALL);
+    assertThat(ExtentFile.filled(file(name))).isEqualTo(0b100);
+    assertMended(1);
+    assertThat(ExtentFile.filled(file(name))).isEqualTo(0b110);
+  }
+
+  @Test
+  void aFileOfTheLastReleaseIsBelievedAndGetsItsLengthAtTheNextCheck() throws IOException {
+    write(0, Pieces.ALL);
+    write(1, Pieces.ALL);
+    byte[] noted = Files.readAllBytes(file("0.sharp"));
+    Files.write(file("0.sharp"), ByteBuffer.wrap(noted.clone()).putInt(0x4c445831).array());
+    assertThat(ExtentFile.filled(file("0.sharp"))).isEqualTo(0b11);
+
+    assertMended(0);
+
+    assertThat(file("0.sharp")).hasBinaryContent(noted);
   }
 
   @Test

@@ -5,7 +5,6 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.FolderStorage;
@@ -56,17 +55,15 @@ record WarmTargets(
   }
 
   /** Any version may have an order, also one that is unpublished and might return. */
-  List<String> toCancel(String idOrTitle) throws IOException {
-    try {
-      List<String> ids =
-          catalogue.named(idOrTitle).stream()
-              .filter(it -> !it.title().isEmpty())
-              .map(ShowEntry::id)
-              .toList();
-      return ids.isEmpty() ? toWarm(idOrTitle) : ids;
-    } catch (LogUnavailableException e) {
-      // Sites can still be told, before the command fails.
-      return toWarm(idOrTitle);
+  List<String> toCancel(String idOrTitle) {
+    List<String> ids =
+        catalogue.named(idOrTitle).stream()
+            .filter(it -> !it.title().isEmpty())
+            .map(ShowEntry::id)
+            .toList();
+    if (ids.isEmpty()) {
+      throw CatalogueClient.unknown(idOrTitle);
     }
+    return ids;
   }
 }

@@ -17,7 +17,6 @@ import com.lumendome.edge.server.rehearsal.WarmUp;
 import com.lumendome.edge.server.shows.NodeSource;
 import com.lumendome.edge.server.shows.SitePlacement;
 import com.lumendome.edge.server.shows.UnpublishedShows;
-import com.lumendome.edge.server.shows.WarmedShows;
 import com.lumendome.edge.server.shows.Warmer;
 import com.lumendome.edge.server.tick.EdgeStatus;
 import com.lumendome.edge.server.tick.ShardThreads;
@@ -50,7 +49,6 @@ import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +84,7 @@ public final class EdgeServer {
     WriteDispatcher outbox = new WriteDispatcher(config.wireBytesPerSecond());
     // Claimed first, since a cache evicts as soon as it has opened, and the folder may be
     // another's.
-    Path dataFolder = node.dataFolder();
+    node.dataFolder();
     cache =
         node.own(
             new Cache(
@@ -140,16 +138,11 @@ public final class EdgeServer {
     tickets = node.own(new NodeTickets(node, access, door));
     stores.findFoldersWith(id -> access.log().part(ShowCatalogue.KIND).listing(id).folder());
     node.own(UnpublishedShows.install(access, cache, node.parts()));
-    Warmer warmer = new Warmer(cache, new WarmedShows(dataFolder.resolve("warmed.json")));
+    Warmer warmer =
+        new Warmer(
+            access.log(), node.id(), () -> node.cluster().site(node.id()).machines().site(), cache);
     warmer.addTo(node.routes());
-    node.own(
-        new SitePlacement(
-            node.id(),
-            () -> node.cluster().site(node.id()).machines().site(),
-            () -> node.cluster().sites().size(),
-            access.log(),
-            cache,
-            warmer));
+    node.own(new SitePlacement(() -> node.cluster().sites().size(), access.log(), cache, warmer));
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());

@@ -8,7 +8,6 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.server.port.TestViewer;
-import com.lumendome.edge.server.shows.Warmer;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -562,7 +561,11 @@ class AccessTest {
   }
 
   private boolean isWarm(String site) throws IOException {
-    return operator.post(site, "/v1/warm/" + show, Map.of(), Warmer.Progress.class).done() == 6;
+    return operator
+            .post(site, "/v1/warm/" + show, Map.of(), JsonNode.class)
+            .required("done")
+            .asInt()
+        == 6;
   }
 
   private long cachedFiles(String site) throws IOException {

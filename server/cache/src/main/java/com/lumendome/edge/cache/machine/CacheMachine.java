@@ -276,11 +276,6 @@ public final class CacheMachine implements TileSource, SiteCache {
     return disk.showBytes();
   }
 
-  /** See {@link DiskTier#worthMs}. */
-  public double worthOnDiskMs(Digest show) {
-    return disk.worthMs(show);
-  }
-
   /** See {@link DiskTier#heldShares}. */
   public Map<Digest, Double> heldShares() {
     return disk.heldShares();
@@ -320,8 +315,8 @@ public final class CacheMachine implements TileSource, SiteCache {
       own.set(first, Math.min(segments, first + ExtentName.SEGMENTS), keeps(show, first));
     }
     int count = own.cardinality();
-    own.andNot(disk.wholeOf(show));
-    return new OwnPart(count, own.isEmpty());
+    own.and(disk.wholeOf(show));
+    return new OwnPart(count, own.cardinality());
   }
 
   private boolean keeps(Digest show, int segment) {

@@ -2,7 +2,6 @@ package com.lumendome.edge.server.shows;
 
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.placement.Placer;
-import com.lumendome.edge.server.shows.WarmSchedule.Term;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
@@ -11,11 +10,7 @@ import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.placement.PlacementState;
-import com.lumendome.node.placement.WarmOrder;
-import com.lumendome.node.showings.Showing;
-import com.lumendome.node.showings.Showings;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +19,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -33,9 +27,6 @@ import java.util.stream.Stream;
  * itself. It also tells the log what this site's viewers watch.
  */
 public final class SitePlacement implements AutoCloseable {
-  /** It spans a night, when links are idle. */
-  private static final Duration SHOWING_LEAD = Duration.ofHours(24);
-
   private static final Duration REPORT_EVERY = Duration.ofMinutes(3);
 
   /**
@@ -57,60 +48,12 @@ public final class SitePlacement implements AutoCloseable {
   private final Cache cache;
   private final Map<Digest, Long> unreportedSeconds = new HashMap<>();
 
-  public SitePlacement(
-      String edge,
-      Supplier<String> site,
-      IntSupplier edges,
-      ControlLog log,
-      Cache cache,
-      Warmer warmer) {
+  public SitePlacement(IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
     this.log = log;
     this.cache = cache;
-    timer.scheduleWithFixedDelay(
-        () ->
-            warmer.follow(
-                horizonMs -> schedule(log, edge, site.get(), System.currentTimeMillis(), horizonMs),
-                log.caughtUp()),
-        0,
-        1,
-        TimeUnit.SECONDS);
+    timer.scheduleWithFixedDelay(warmer::follow, 0, 1, TimeUnit.SECONDS);
     every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
-  }
-
-  /** Of the showings it has those that matter from {@code nowMs} to {@code horizonMs}. */
-  static WarmSchedule schedule(
-      ControlLog log, String edge, String site, long nowMs, long horizonMs) {
-    ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
-    List<Term> terms = new ArrayList<>();
-    log.part(PlacementState.KIND).orders().stream()
-        .filter(it -> it.isFor(edge, site))
-        .forEach(it -> terms.add(new Term(it, it.untilMs())));
-    Map<ShowEntry, List<ShowEntry>> played = new HashMap<>();
-    for (Showing showing : log.part(Showings.KIND).toPlace()) {
-      long fromMs = showing.startMs() - SHOWING_LEAD.toMillis();
-      ShowEntry show = catalogue.listing(showing.show());
-      long untilMs = showing.startMs() + 1_000L * show.seconds() - 1;
-      if (fromMs <= horizonMs && nowMs <= untilMs) {
-        played
-            .computeIfAbsent(show, _ -> playedAt(show, catalogue))
-            .forEach(
-                it ->
-                    terms.add(
-                        new Term(
-                            WarmOrder.forShowing(it.id(), fromMs, showing.startMs()), untilMs)));
-      }
-    }
-    terms.removeIf(it -> catalogue.listing(it.order().show()).unpublished());
-    return new WarmSchedule(terms);
-  }
-
-  /** What tickets for a showing of this show name. Its film may have got H.264 only since. */
-  private static List<ShowEntry> playedAt(ShowEntry show, ShowCatalogue catalogue) {
-    ShowEntry sold = catalogue.onSale(show.id()).orElse(show);
-    return Stream.concat(Stream.of(show, sold), catalogue.twinOf(sold).stream())
-        .distinct()
-        .toList();
   }
 
   /**

@@ -1,81 +1,53 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.edge.server.shows.WarmPlan.Claim;
+import com.lumendome.edge.server.shows.WarmSchedule.Claim;
+import com.lumendome.node.placement.WarmForecast;
 import com.lumendome.node.placement.WarmOrder;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.BiFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
- * Plays the coming plans through, as if each show arrived as soon as it had room. One plan would
- * not tell, since a show that is warm first keeps its room from one that is wanted first.
+ * Plays the coming plans through, with a new order and without it.
  *
- * @param turnsMs the times of the plans, in order
- * @param unordered the shows as they are held now
- * @param ordered the same with every order that will hold, and so at their whole sizes
+ * @param before the schedule as it is
+ * @param after the same with the order
  */
 record WarmOutlook(
-    List<Long> turnsMs,
-    List<Claim> unordered,
-    List<Claim> ordered,
-    BiFunction<List<Claim>, Long, WarmPlan> planner) {
+    WarmSchedule before, WarmSchedule after, Function<List<Claim>, WarmPlan> planner) {
   /** It bounds the work, and is months of nightly orders. */
-  static final int MAX_TURNS = 500;
+  private static final int MAX_TURNS = 500;
 
-  private record Miss(String show, String title, long byMs) {}
+  WarmForecast of(WarmOrder order, long nowMs) {
+    WarmForecast forecast =
+        new WarmForecast(new LinkedHashMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+    long fromMs = Math.max(order.fromMs(), nowMs);
+    WarmPlan whenWanted = planner.apply(after.at(Math.max(order.byMs(), fromMs)));
+    order.shows().stream()
+        .filter(show -> whenWanted.shows().contains(show) && !whenWanted.kept().contains(show))
+        .forEach(show -> forecast.noRoom().put(show, whenWanted.lackOfRoom(show)));
 
-  /** The titles that would lack room for the new order's sake, or would have taken its own. */
-  List<String> rivalsOf(WarmOrder order, WarmSchedule others) {
-    Map<Miss, List<String>> misses = misses(others.with(List.of(order)));
-    misses.keySet().removeAll(misses(others).keySet());
-    return misses.entrySet().stream()
-        .flatMap(
-            it ->
-                it.getKey().show.equals(order.show())
-                    ? it.getValue().stream()
-                    : Stream.of(it.getKey().title))
-        .distinct()
-        .toList();
-  }
-
-  /** Each show that has no room when it is due, with the titles that are kept then. */
-  private Map<Miss, List<String>> misses(WarmSchedule schedule) {
-    Map<Miss, List<String>> misses = new LinkedHashMap<>();
-    Map<String, Claim> idle = byShow(unordered);
-    Map<String, Claim> wanted = byShow(ordered);
-    for (long atMs : turnsMs) {
-      Map<String, Claim> claims = new LinkedHashMap<>(idle);
-      schedule.at(atMs).stream()
-          .collect(Collectors.groupingBy(WarmOrder::show, LinkedHashMap::new, Collectors.toList()))
-          .forEach(
-              (show, orders) ->
-                  claims.put(show, Objects.requireNonNull(wanted.get(show)).with(orders)));
-      WarmPlan plan = planner.apply(List.copyOf(claims.values()), atMs);
-      List<String> kept = plan.kept().stream().map(Claim::title).toList();
-      for (Claim claim : plan.kept()) {
-        if (claim.needsWork()) {
-          Claim warm = claim.carriedOut(atMs);
-          wanted.put(claim.show(), warm);
-          idle.put(claim.show(), warm.with(List.of()));
+    Set<String> warm = planner.apply(before.at(Math.max(fromMs - 1, nowMs))).kept();
+    for (long atMs : after.turns(fromMs, order.untilMs()).limit(MAX_TURNS).toArray()) {
+      WarmPlan with = planner.apply(after.at(atMs));
+      for (String show : planner.apply(before.at(atMs)).kept()) {
+        if (with.kept().contains(show)
+            || !with.shows().contains(show)
+            || order.shows().contains(show)) {
+          continue;
+        }
+        if (with.isReplaced(show)) {
+          forecast.replaced().add(show);
+        } else if (warm.contains(show) && !order.replace()) {
+          forecast.evicted().add(with.title(show));
+        } else if (with.byMs(show) <= atMs) {
+          forecast.unmet().add(with.title(show));
         }
       }
-      for (Claim claim : plan.leftOut()) {
-        idle.remove(claim.show());
-        wanted.computeIfPresent(claim.show(), (_, it) -> it.evicted());
-        if (claim.byMs() <= atMs && !plan.isReplaced(claim)) {
-          misses.putIfAbsent(new Miss(claim.show(), claim.title(), claim.byMs()), kept);
-        }
-      }
+      warm = with.kept();
     }
-    return misses;
-  }
-
-  private static Map<String, Claim> byShow(List<Claim> claims) {
-    return claims.stream()
-        .collect(Collectors.toMap(Claim::show, it -> it, (first, _) -> first, LinkedHashMap::new));
+    return forecast;
   }
 }

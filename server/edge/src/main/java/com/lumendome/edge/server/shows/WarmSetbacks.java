@@ -1,7 +1,6 @@
 package com.lumendome.edge.server.shows;
 
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.node.placement.WarmOrder;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,8 +20,7 @@ final class WarmSetbacks {
   private static final Logger LOG = LoggerFactory.getLogger(WarmSetbacks.class);
 
   /** With {@code enoughFreeBytes} on the disks, another try is worth it. */
-  record Setback(
-      WarmOrder order, Answer.Failed failure, long atMs, CompletableFuture<Long> enoughFreeBytes) {
+  record Setback(Answer.Failed failure, long atMs, CompletableFuture<Long> enoughFreeBytes) {
     boolean isLackOfRoom() {
       return failure.reason() == Answer.Reason.DISK_FULL;
     }
@@ -36,24 +34,18 @@ final class WarmSetbacks {
     this.askFreeBytes = askFreeBytes;
   }
 
-  synchronized void note(WarmOrder order, Answer.Failed failure, long missingBytes, long nowMs) {
-    LOG.warn("the warming of show {} has stopped: {}", order.show(), failure.cause());
+  synchronized void note(String show, Answer.Failed failure, long missingBytes, long nowMs) {
+    LOG.warn("the warming of show {} has stopped: {}", show, failure.cause());
     CompletableFuture<Long> enough = CompletableFuture.completedFuture(0L);
     if (failure.reason() == Answer.Reason.DISK_FULL) {
       freeBytes = askFreeBytes.get();
       enough = freeBytes.thenApply(free -> free + missingBytes);
     }
-    byShow.put(order.show(), new Setback(order, failure, nowMs, enough));
+    byShow.put(show, new Setback(failure, nowMs, enough));
   }
 
-  /** An older order's failure does not hold up a later one. */
-  synchronized Optional<Setback> of(WarmOrder order) {
-    return Optional.ofNullable(byShow.get(order.show()))
-        .filter(it -> it.order.sinceMs() >= order.sinceMs());
-  }
-
-  synchronized boolean has(String show) {
-    return byShow.containsKey(show);
+  synchronized Optional<Setback> of(String show) {
+    return Optional.ofNullable(byShow.get(show));
   }
 
   synchronized void forget(String show) {

@@ -1,123 +1,126 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.edge.cache.Cache;
-import com.lumendome.edge.server.shows.WarmPlan.Claim;
-import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.http.Access;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.WarmForecast;
 import com.lumendome.node.placement.WarmOrder;
-import java.time.Instant;
-import java.util.ArrayList;
+import com.lumendome.node.placement.WarmProgress;
 import java.util.List;
-import java.util.Map;
-import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Answers the operator's requests about warming. */
-record WarmingDesk(Warmer warmer, Cache cache, WarmedShows warmed, LongSupplier wallClockMs) {
-  /** A line of the list. See {@link Warmer.Standing}. */
-  record Held(
-      String id,
-      String title,
-      Instant warmed,
-      int percent,
-      boolean underWay,
-      @Nullable String hindrance,
-      boolean lacksRoom) {}
+/**
+ * Answers the operator's requests about warming. A request that would change something goes to the
+ * log.
+ */
+record WarmingDesk(Warmer warmer, ControlLog log, String edge) {
+  /** In segments. */
+  record Segments(int done, int total) {}
 
   void addTo(Routes routes) {
+    String ofShow = WarmProgress.PATH + "/{show}";
     routes
-        .get("/v1/warm", Access.OPERATOR, _ -> Response.json(list()))
+        .get(WarmProgress.PATH, Access.OPERATOR, request -> Response.json(list(request)))
         .post(
-            "/v1/warm/{show}",
+            WarmForecast.PATH,
             Access.OPERATOR,
-            request ->
-                Response.json(
-                    warmer.progress(order(request), request.query("given_ms").isPresent())))
-        .get(
-            "/v1/warm/{show}/room",
-            Access.OPERATOR,
-            request -> Response.json(warmer.foresee(order(request))))
-        .post(
-            "/v1/warm/{show}/cancel",
-            Access.OPERATOR,
-            request -> Response.json(warmer.cancel(show(request))));
+            request -> Response.json(warmer.foresee(request.json(WarmOrder.class))))
+        .post(ofShow, Access.OPERATOR, request -> Response.json(warm(order(request))))
+        .get(ofShow + "/room", Access.OPERATOR, request -> Response.json(rivalsOf(order(request))))
+        .post(ofShow + "/cancel", Access.OPERATOR, request -> Response.json(cancel(show(request))));
+  }
+
+  private List<WarmProgress> list(Request request) {
+    request.query("index").map(index -> log.await((long) number(index))).ifPresent(Answers::await);
+    Optional<List<String>> shows = request.query("shows").map(ids -> List.of(ids.split(",")));
+    return warmer.progress(show -> shows.map(it -> it.contains(show)).orElse(true));
+  }
+
+  /** Orders the show for this edge alone, unless an order of it stands. */
+  private Segments warm(WarmOrder order) {
+    String show = order.shows().getFirst();
+    Optional<WarmProgress> known =
+        progressOf(show).filter(it -> !WarmProgress.REPLACED.equals(it.hindrance()));
+    if (known.isEmpty()) {
+      rivalsOf(order);
+      commit(() -> PlacementState.order(log, order));
+    }
+    WarmProgress now =
+        known
+            .or(() -> progressOf(show))
+            .orElseThrow(() -> new HttpError(404, "the show has been taken down"));
+    if (now.stopped()) {
+      throw new HttpError(now.lacksRoom() ? 507 : 503, String.valueOf(now.hindrance()));
+    }
+    return new Segments(
+        now.isWhole() ? now.total() : Math.min(now.done(), now.total() - 1), now.total());
+  }
+
+  /** The titles that would not fit beside it. Throws status 507 if it would not fit itself. */
+  private List<String> rivalsOf(WarmOrder order) {
+    WarmForecast forecast = warmer.foresee(order);
+    if (!forecast.noRoom().isEmpty()) {
+      throw new HttpError(507, String.join("; ", forecast.noRoom().values()));
+    }
+    return Stream.concat(forecast.evicted().stream(), forecast.unmet().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether it was under way. */
+  private boolean cancel(String show) {
+    boolean underWay = progressOf(show).filter(WarmProgress::underWay).isPresent();
+    commit(() -> PlacementState.cancel(log, show, edge));
+    warmer.follow();
+    return underWay;
+  }
+
+  private Optional<WarmProgress> progressOf(String show) {
+    return warmer.progress(show::equals).stream().findFirst();
+  }
+
+  private void commit(Supplier<CompletableFuture<Outcome>> change) {
+    try {
+      log.requirePastGate("warming");
+      Answers.await(log.await(change.get().join().orThrow().index()));
+    } catch (LogUnavailableException e) {
+      throw new HttpError(503, String.valueOf(e.getMessage()));
+    }
   }
 
   private static String show(Request request) {
     return Digest.parse(request.path("show")).toString();
   }
 
-  /** The command names the order that it has given the log too, so that it is carried out once. */
   private WarmOrder order(Request request) {
-    long nowMs = wallClockMs.getAsLong();
+    long nowMs = System.currentTimeMillis();
+    return new WarmOrder(
+        List.of(show(request)),
+        List.of(edge),
+        List.of(),
+        nowMs,
+        0,
+        nowMs,
+        request.query("mbps").map(WarmingDesk::number).orElse(0.0),
+        request.query("spare_recent").isEmpty());
+  }
+
+  private static double number(String text) {
     try {
-      return new WarmOrder(
-          show(request),
-          List.of(),
-          request.query("given_ms").map(Long::parseLong).orElse(nowMs),
-          request.query("from_ms").map(Long::parseLong).orElse(0L),
-          request.query("by_ms").map(Long::parseLong).orElse(nowMs),
-          request.query("mbps").map(Double::parseDouble).orElse(0.0),
-          request.query("spare_recent").isEmpty());
+      return Double.parseDouble(text);
     } catch (NumberFormatException e) {
-      throw new BadInputException("given_ms, from_ms, by_ms and mbps take numbers");
+      throw new BadInputException("index and mbps take numbers", e);
     }
-  }
-
-  private List<Held> list() {
-    // A folder may have been emptied a moment ago.
-    Answers.await(
-        cache.showBytesOnDisk(warmed.all().stream().map(it -> Digest.parse(it.id())).toList()));
-    List<Warmer.Standing> standings = warmer.standings();
-    Map<Digest, Long> onDisk = Answers.await(cache.showBytesOnDisk(List.of()));
-    List<Held> lines = new ArrayList<>();
-    for (Warmer.Standing standing : standings) {
-      Claim claim = standing.claim();
-      long bytes = onDisk.getOrDefault(Digest.parse(claim.show()), 0L);
-      boolean underWay = standing.progress() != null;
-      if (bytes > 0 || underWay || standing.hindrance() != null) {
-        lines.add(
-            new Held(
-                claim.show(),
-                claim.title(),
-                claim.warmed() != null
-                    ? claim.warmed().at()
-                    : Instant.ofEpochMilli(wallClockMs.getAsLong()),
-                percent(standing, bytes),
-                underWay,
-                standing.hindrance(),
-                standing.lacksRoom()));
-      }
-    }
-    return lines;
-  }
-
-  private int percent(Warmer.Standing standing, long bytesOnDisk) {
-    Claim claim = standing.claim();
-    if (standing.progress() != null) {
-      return 100 * standing.progress().done() / standing.progress().total();
-    }
-    long wholeBytes = claim.warmed() != null ? wholeBytes(claim.warmed()) : claim.bytes();
-    int most = claim.orders().isEmpty() || claim.isWhole() ? 100 : 99;
-    return (int) Math.min(most, 100 * bytesOnDisk / Math.max(1, wholeBytes));
-  }
-
-  /** An estimate if its warming was not checked, or all that is known if no source has the show. */
-  private long wholeBytes(Warmed show) {
-    if (Boolean.TRUE.equals(show.whole())) {
-      return show.bytes();
-    }
-    return Answers.await(
-        cache
-            .catalog(Digest.parse(show.id()))
-            .thenApply(Catalog::manifest)
-            .thenApply(it -> Math.max(show.bytes(), Cache.diskBytes(it, it.segments())))
-            .exceptionally(_ -> show.bytes()));
   }
 }

@@ -2,6 +2,7 @@ package com.lumendome.edge.server.shows;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.edge.cache.machine.placement.Placer;
@@ -10,12 +11,8 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.placement.OrderLabels;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.placement.WarmOrder;
 import com.lumendome.node.showings.Showing;
@@ -60,15 +57,25 @@ class SitePlacementTest {
 
   private List<WarmOrder> orders(String edge, int afterHours) {
     long atMs = NOW_MS + afterHours * HOUR_MS;
-    return SitePlacement.schedule(log, edge, edge, atMs, atMs).at(atMs);
+    return orders(log, edge, edge, atMs);
+  }
+
+  private static List<WarmOrder> orders(MemoryLog log, String edge, String site, long atMs) {
+    return WarmSchedule.of(log, log.part(PlacementState.KIND).orders(), edge, site, atMs, atMs)
+        .at(atMs)
+        .stream()
+        .map(WarmSchedule.Claim::order)
+        .distinct()
+        .toList();
   }
 
   @Test
   void anOrderHoldsAtItsSitesFromItsTimeUntilItIsOverOrCancelled() {
     WarmOrder order =
         new WarmOrder(
-            gala.toString(),
+            List.of(gala.toString()),
             List.of("s1"),
+            List.of(),
             NOW_MS,
             NOW_MS + HOUR_MS,
             NOW_MS + 2 * HOUR_MS,
@@ -82,22 +89,26 @@ class SitePlacementTest {
     assertThat(orders("s1", 14)).containsExactly(order);
     assertThat(orders("s1", 15)).isEmpty();
 
-    PlacementState.cancel(log, gala.toString()).join().orThrow();
+    PlacementState.cancel(log, gala.toString(), null).join().orThrow();
     assertThat(orders("s1", 1)).isEmpty();
   }
 
   @Test
   void anOrderForASiteHoldsAtAMachineThatJoinsItLater() {
-    Address address = Address.parse("127.0.0.1:7000");
-    SiteSpec oslo = new SiteSpec(new Member("oslo", Role.EDGE, address), address, 100, List.of());
     WarmOrder order =
         new WarmOrder(
-            gala.toString(), OrderLabels.ofEdges(List.of(oslo)), NOW_MS, 0, NOW_MS, 0, false);
+            List.of(gala.toString()),
+            List.of("oslo"),
+            List.of("oslo"),
+            NOW_MS,
+            0,
+            NOW_MS,
+            0,
+            false);
     PlacementState.order(log, order).join().orThrow();
 
-    assertThat(SitePlacement.schedule(log, "new", "oslo", NOW_MS, NOW_MS).at(NOW_MS))
-        .containsExactly(order);
-    assertThat(SitePlacement.schedule(log, "new", "rome", NOW_MS, NOW_MS).at(NOW_MS)).isEmpty();
+    assertThat(orders(log, "new", "oslo", NOW_MS)).containsExactly(order);
+    assertThat(orders(log, "new", "rome", NOW_MS)).isEmpty();
   }
 
   @Test
@@ -107,7 +118,9 @@ class SitePlacementTest {
     Showings.schedule(log, showing, Instant.ofEpochMilli(NOW_MS)).join().orThrow();
     String h264 = publishFilm(VideoCodec.H264).toString();
 
-    assertThat(orders("any", 0)).extracting(WarmOrder::show).containsExactlyInAnyOrder(av1, h264);
+    assertThat(orders("any", 0))
+        .flatExtracting(WarmOrder::shows)
+        .containsExactlyInAnyOrder(av1, h264);
   }
 
   @Test
@@ -118,8 +131,8 @@ class SitePlacementTest {
 
     assertThat(orders("any", 5)).isEmpty();
     assertThat(orders("any", 6))
-        .extracting(WarmOrder::show, WarmOrder::byMs)
-        .containsExactly(tuple(gala.toString(), showing.startMs()));
+        .extracting(WarmOrder::shows, WarmOrder::byMs)
+        .containsExactly(tuple(List.of(gala.toString()), showing.startMs()));
     assertThat(orders("any", 31)).isEmpty();
   }
 
@@ -142,7 +155,10 @@ class SitePlacementTest {
 
   @Test
   void aSnapshotKeepsOrdersAndPopularity() throws IOException {
-    PlacementState.order(log, new WarmOrder(gala.toString(), List.of(), NOW_MS, 0, NOW_MS, 0, true))
+    PlacementState.order(
+            log,
+            new WarmOrder(
+                List.of(gala.toString()), List.of(), List.of(), NOW_MS, 0, NOW_MS, 0, true))
         .join()
         .orThrow();
     PlacementState.report(log, Map.of(encore, 500L), NOW_MS).join().orThrow();
@@ -150,10 +166,36 @@ class SitePlacementTest {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     saved.save(new DataOutputStream(bytes));
 
-    PlacementState loaded = new PlacementState();
+    PlacementState loaded = new PlacementState(log);
     loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
 
     assertThat(loaded.orders()).hasSize(1).isEqualTo(saved.orders());
     assertThat(loaded.watched()).hasSize(1).isEqualTo(saved.watched());
+  }
+
+  @Test
+  void theOrdersOfTheLastReleaseHoldBeforeTheGateAndAfterIt() {
+    MemoryLog old = new MemoryLog().beforeGate();
+    for (String edges :
+        List.of("\"*\",\"s1\",\"times:/2027\"", "\"s2\",\"site:oslo\",\"with:" + gala + "\"")) {
+      String change =
+          """
+          {"order":{"show":"%s","edges":[%s],"given_ms":%d,"from_ms":0,"by_ms":%3$d,"mbps":5.0,"replace":true},"cancel":null,"watched":null,"now_ms":%3$d}
+          """
+              .formatted(gala, edges, NOW_MS);
+      old.propose(PlacementState.KIND, change.getBytes(UTF_8)).join().orThrow();
+    }
+    List<String> shows = List.of(gala.toString());
+    WarmOrder forAll = new WarmOrder(shows, List.of(), List.of(), NOW_MS, 0, NOW_MS, 5, true);
+    WarmOrder forOslo =
+        new WarmOrder(shows, List.of("s2"), List.of("oslo"), NOW_MS, 0, NOW_MS, 5, true);
+
+    assertThat(orders(old, "new", "oslo", NOW_MS)).containsExactly(forAll, forOslo);
+    assertThatThrownBy(() -> PlacementState.order(old, forAll).join().orThrow())
+        .hasMessageContaining("upgrade finish");
+    FormatGate.pass(old).join().orThrow();
+
+    assertThat(orders(old, "new", "oslo", NOW_MS)).containsExactly(forAll, forOslo);
+    assertThat(orders(old, "s3", "s3", NOW_MS)).containsExactly(forAll);
   }
 }

@@ -1,176 +1,305 @@
 package com.lumendome.edge.server.shows;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.edge.server.shows.WarmPlan.Claim;
-import com.lumendome.edge.server.shows.WarmedShows.Warmed;
 import com.lumendome.media.Digest;
-import com.lumendome.node.placement.OrderLabels;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.CatalogueClient;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.placement.PlacementState;
+import com.lumendome.node.placement.StandingOrder;
+import com.lumendome.node.placement.WarmForecast;
 import com.lumendome.node.placement.WarmOrder;
+import com.lumendome.node.showings.Showing;
+import com.lumendome.node.showings.Showings;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The disk holds 100 bytes, 97 of them for pins. */
+/**
+ * The disk holds 100 bytes, 97 of them for pins. Each order is given an hour after the last, unless
+ * a test says otherwise.
+ */
 class WarmPlanTest {
-  private static final String ID = Digest.ZERO.toString();
-  private static final long RECENT_MS = WarmOrder.RECENT.toMillis();
+  private static final long HOUR_MS = 3_600_000;
+
+  private final MemoryLog log = new MemoryLog();
+  private final Map<String, Long> sizes = new HashMap<>();
+  private long nowMs = 1_000 * HOUR_MS;
 
   @Test
-  void aWarmShowKeepsItsRoomAndTheRestGoesByWhenShowsAreWanted() {
-    Claim warm = warmed(ordered("warm", 50, 1, 900, false));
+  void roomGoesByWhenShowsAreWanted() {
+    give(order("warm", 50, false));
+    give(timed("late", 47, 0, 8, false));
+    give(timed("soon", 47, 0, 1, false));
 
-    assertThat(kept(9, ordered("late", 1, 2, 800, false), ordered("soon", 47, 3, 10, false), warm))
-        .containsExactly("warm", "soon");
+    assertThat(kept(0)).containsExactly("warm", "soon");
+  }
+
+  @Test
+  void anOrderThatWouldTakeAWarmShowsRoomIsFoundOut() {
+    give(timed("weekend", 60, 0, 48, false));
+
+    assertThat(foresee(order("now", 60, false)).evicted()).containsExactly("weekend");
+    assertThat(foresee(timed("tonight", 60, 1, 2, false)).evicted()).containsExactly("weekend");
+    assertThat(foresee(order("small", 37, false)).evicted()).isEmpty();
+    assertThat(foresee(order("now", 60, true)).replaced()).containsExactly(id("weekend"));
+  }
+
+  @Test
+  void anOrderForALaterDayGivesWayToTonightsAndHasItsRoomInTime() {
+    give(timed("tonight", 60, 3, 4, false));
+    WarmOrder weekend = timed("weekend", 60, 0, 48, false);
+
+    assertThat(foresee(weekend))
+        .isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of(), Set.of()));
+    give(weekend);
+
+    assertThat(List.of(kept(0), kept(1), kept(14), kept(15), kept(47)))
+        .containsExactly(
+            List.of("weekend"),
+            List.of("tonight"),
+            List.of("tonight"),
+            List.of("weekend"),
+            List.of("weekend"));
+  }
+
+  @Test
+  void ofTwoThatBeginTogetherTheOneThatCannotBeMetIsNamed() {
+    give(timed("late", 60, 3, 12, false));
+
+    WarmForecast forecast = foresee(timed("soon", 60, 2, 3, false));
+
+    assertThat(forecast).isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of("late"), Set.of()));
+    assertThat(foresee(timed("later", 60, 2, 13, false)).noRoom()).containsOnlyKeys(id("later"));
   }
 
   @Test
   void anOrderToReplaceDisplacesOnlyWhatCameBeforeIt() {
-    Claim replacing = ordered("replacing", 60, 2, 2, true);
+    give(order("before", 60, false));
+    give(order("replacing", 60, true));
+    give(order("after", 30, false));
+    give(order("too large", 60, false));
 
-    assertThat(kept(9, warmed(ordered("before", 60, 1, 1, false)), replacing))
-        .containsExactly("replacing");
-    assertThat(kept(9, replacing, warmed(ordered("after", 60, 3, 3, false))))
-        .containsExactly("after");
+    assertThat(kept(0)).containsExactly("replacing", "after");
+    assertThat(plan(0).isReplaced(id("before"))).isTrue();
+    assertThat(plan(0).isReplaced(id("too large"))).isFalse();
   }
 
   @Test
-  void aReplacedShowThatIsOrderedAgainDoesNotTakeItsRoomBack() {
-    Claim once = warmed(ordered("old", 60, 1, 1, false));
-    Claim again =
-        new Claim(ID, "old", 60, false, 0, ordered("old", 60, 3, 3, false).orders(), once.warmed());
+  void aReplacedShowThatIsOrderedAgainDoesNotTakeItsRoomBackAndSaysSo() {
+    give(order("old", 60, false));
+    give(order("new", 60, true));
 
-    assertThat(kept(9, again, warmed(ordered("new", 60, 2, 2, true)))).containsExactly("new");
+    assertThat(foresee(order("old", 60, false)).noRoom()).containsOnlyKeys(id("old"));
+    give(order("old", 60, false));
+    assertThat(kept(0)).containsExactly("new");
+  }
+
+  @Test
+  void aShowThatIsOrderedAgainKeepsItsRoomAndHoldsForLonger() {
+    give(order("first", 60, false));
+    give(order("second", 60, false));
+    give(order("first", 60, false));
+
+    assertThat(log.part(PlacementState.KIND).orders()).hasSize(2);
+    assertThat(List.of(kept(0), kept(11), kept(12)))
+        .containsExactly(List.of("first"), List.of("first"), List.of());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anOrderToReplaceTakesTheRoomOfTheShowThatIsWatchedLeast(boolean allReplace) {
-    Claim popular = watched(warmed(ordered("popular", 40, 1, 1, allReplace)), true);
-    Claim idle = warmed(ordered("idle", 40, 2, 2, allReplace));
+    give(order("popular", 40, allReplace));
+    give(order("idle", 40, allReplace));
+    watch("popular");
+    give(order("third", 40, true));
 
-    assertThat(kept(9, popular, idle, ordered("third", 40, 3, 3, true)))
-        .containsExactly("third", "popular");
+    assertThat(kept(0)).containsExactly("third", "popular");
   }
 
   @Test
-  void viewersDoNotBringAReplacedShowBack() {
-    Claim replaced = watched(warmed(ordered("replaced", 40, 2, 2, false)), false);
-    Claim stayed = warmed(ordered("stayed", 40, 1, 1, false));
+  void viewersDoNotBringAReplacedShowBackNorDoesTheNextReplacement() {
+    give(order("replaced", 40, false));
+    give(order("stayed", 40, false));
+    give(order("third", 40, true));
+    watch("replaced");
+    assertThat(kept(0)).containsExactly("third", "stayed");
 
-    assertThat(kept(9, replaced, stayed, warmed(ordered("third", 40, 3, 3, true))))
-        .containsExactly("third", "stayed");
+    give(order("fourth", 40, true));
+
+    assertThat(kept(0)).containsExactly("fourth", "third");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aShowThatWasWarmOnceDisplacesNoneThatIsWarmNow(boolean replace) {
-    Claim gala = warmed(ordered("gala", 40, 1, 1, false));
-    Claim republished = warmed(ordered("republished", 40, 2, 2, replace)).evicted();
+  void aShowThatWasUnpublishedDisplacesNoneOnItsReturn(boolean replace) {
+    give(order("gala", 40, false));
+    give(order("republished", 40, replace));
+    new CatalogueClient(log).commit(new CatalogueChange.Unpublish("republished", List.of()));
+    give(order("standin", 40, false));
 
-    assertThat(kept(9, gala, republished, warmed(ordered("standin", 40, 3, 3, false))))
-        .containsExactly("standin", "gala");
+    sell("republished", Instant.MAX.minusSeconds(1));
+    assertThat(kept(0)).containsExactly("gala", "standin");
+
+    PlacementState.cancel(log, id("gala"), null).join().orThrow();
+    assertThat(kept(0)).containsExactly("standin", "republished");
   }
 
   @Test
-  void aShowThatLosesAPartKeepsItsRoomFromAnOrderThatItReplaced() {
-    Claim damaged = warmed(ordered("damaged", 60, 2, 2, true)).evicted();
+  void theVersionsOfOneOrderReplaceOthersTogetherAndCanBeCancelledApart() {
+    give(order("other", 40, false));
+    watch("other");
+    give(order("newest", 40, true).withShows(List.of(id("newest"), publish("earlier", 40))));
+    assertThat(kept(0)).containsExactly("newest", "earlier");
 
-    assertThat(kept(9, ordered("older", 60, 1, 1, true), damaged)).containsExactly("damaged");
+    PlacementState.cancel(log, id("earlier"), null).join().orThrow();
+
+    assertThat(kept(0)).containsExactly("newest", "other");
   }
 
   @Test
-  void aLostFileDoesNotBringAReplacedShowBack() {
-    Claim replaced = watched(warmed(ordered("replaced", 40, 1, 1, false)), false);
-    Claim whole = warmed(ordered("damaged", 40, 2, 2, false));
-    Warmed note = Objects.requireNonNull(whole.warmed()).withRoom(true);
-    Claim damaged = new Claim(ID, "damaged", 40, false, 2, whole.orders(), note);
+  void aVersionThatDoesNotFitBesideTheOthersIsNamed() {
+    WarmOrder both =
+        order("newest", 60, true).withShows(List.of(id("newest"), publish("earlier", 60)));
 
-    assertThat(kept(9, replaced, damaged, warmed(ordered("third", 40, 3, 3, true))))
-        .containsExactly("third", "damaged");
-  }
-
-  @Test
-  void theVersionsOfOneCommandReplaceOthersTogether() {
-    List<String> labels = OrderLabels.withShows(List.of(), List.of(), List.of(ID, ID));
-    Claim other = watched(warmed(ordered("other", 40, 1, 1, false)), true);
-    Claim first =
-        warmed(ordered("first", 40, 2, 2, true))
-            .with(List.of(new WarmOrder(ID, labels, 2, 0, 2, 0, true)));
-
-    assertThat(kept(9, other, first, ordered("second", 40, 3, 3, true)))
-        .containsExactly("second", "first");
-  }
-
-  @Test
-  void aShowingLeavesTheOperatorsRateAlone() {
-    WarmOrder slow = new WarmOrder(ID, List.of(), 1, 0, 1, 2, false);
-    Claim gala =
-        ordered("gala", 60, 1, 1, false).with(List.of(slow, WarmOrder.forShowing(ID, 5, 99)));
-
-    assertThat(gala.mbps()).isEqualTo(2);
+    assertThat(foresee(both).noRoom()).containsOnlyKeys(id("earlier"));
   }
 
   @Test
   void ofTwoOrdersToReplaceAtOneTimeTheOneGivenLastWins() {
-    Claim old = warmed(ordered("old", 60, 1, 1, false)).with(replacingLater(2));
-    Claim newest = ordered("newest", 60, 3, 3, true).with(replacingLater(3));
-    WarmPlan plan = new WarmPlan(List.of(old, newest), 100, 60_000);
+    give(timed("old", 60, 5, 5, true));
+    give(timed("newest", 60, 4, 4, true));
 
-    assertThat(plan.kept()).containsExactly(newest);
-    assertThat(plan.isReplaced(old)).isTrue();
+    assertThat(kept(3)).containsExactly("newest");
+    assertThat(plan(3).isReplaced(id("old"))).isTrue();
   }
 
   @Test
-  void aShowingWithoutRoomIsNotPassedOffAsReplaced() {
-    Claim gala = ordered("gala", 60, 1, 1, false).with(List.of(WarmOrder.forShowing(ID, 1, 99)));
-    WarmPlan plan = new WarmPlan(List.of(gala, warmed(ordered("matinee", 60, 2, 2, true))), 100, 9);
+  void aShowingGivesWayLastAndIsNotPassedOffAsReplaced() {
+    schedule("gala", 40);
+    give(order("popular", 40, false));
+    watch("popular");
+    give(order("matinee", 40, true));
+    assertThat(kept(0)).containsExactly("matinee", "gala");
 
-    assertThat(plan.leftOut()).containsExactly(gala);
-    assertThat(plan.isReplaced(gala)).isFalse();
+    give(order("long", 60, true));
+
+    assertThat(kept(0)).containsExactly("long");
+    assertThat(plan(0).isReplaced(id("gala"))).isFalse();
   }
 
   @Test
-  void aShowWithNoOrderIsKeptForTwelveHours() {
-    Claim cancelled =
-        new Claim(
-            ID,
-            "gala",
-            60,
-            true,
-            0,
+  void theOrderThatBeganLastSetsTheRateAndAShowingLeavesItAlone() {
+    List<String> shows = List.of(publish("gala", 10), publish("twin", 10));
+    give(
+        new WarmOrder(
+            shows,
             List.of(),
-            new Warmed(ID, "gala", 60, Instant.EPOCH, true, null, null));
+            List.of(),
+            nowMs,
+            nowMs + 3 * HOUR_MS,
+            nowMs + 3 * HOUR_MS,
+            400,
+            false));
+    give(new WarmOrder(shows, List.of(), List.of(), nowMs, 0, nowMs, 4, false));
+    schedule("gala", 10);
 
-    assertThat(kept(RECENT_MS - 1, cancelled)).containsExactly("gala");
-    assertThat(kept(RECENT_MS, cancelled)).isEmpty();
+    assertThat(List.of(plan(0).mbps(id("gala")), plan(1).mbps(id("gala"))))
+        .containsExactly(2.0, 200.0);
   }
 
-  private static List<String> kept(long nowMs, Claim... claims) {
-    return new WarmPlan(List.of(claims), 100, nowMs).kept().stream().map(Claim::title).toList();
+  @Test
+  void allOrdersUpToTheLimitAreKeptAndOneMoreIsRefused() {
+    for (int show = 0; show < 1_000; show++) {
+      PlacementState.order(log, order("show" + show, 0, false)).join().orThrow();
+    }
+
+    assertThat(kept(0)).hasSize(1_000);
+    assertThatThrownBy(() -> give(order("more", 0, false))).hasMessageContaining("at most 1000");
   }
 
-  private static Claim ordered(String title, long bytes, long givenMs, long byMs, boolean replace) {
-    WarmOrder order = new WarmOrder(ID, List.of(), givenMs, 0, byMs, 0, replace);
-    return new Claim(ID, title, bytes, false, 0, List.of(order), null);
+  private void give(WarmOrder order) {
+    PlacementState.order(log, order).join().orThrow();
+    nowMs += HOUR_MS;
   }
 
-  private static List<WarmOrder> replacingLater(long givenMs) {
-    return List.of(new WarmOrder(ID, List.of(), givenMs, 60_000, 60_000, 0, true));
+  private WarmOrder order(String title, long bytes, boolean replace) {
+    return new WarmOrder(
+        List.of(publish(title, bytes)), List.of(), List.of(), nowMs, 0, nowMs, 0, replace);
   }
 
-  private static Claim watched(Claim claim, boolean isWhole) {
-    return new Claim(
-        ID, claim.title(), claim.bytes(), isWhole, 100, claim.orders(), claim.warmed());
+  private WarmOrder timed(String title, long bytes, int atHours, int byHours, boolean replace) {
+    return new WarmOrder(
+        List.of(publish(title, bytes)),
+        List.of(),
+        List.of(),
+        nowMs,
+        nowMs + atHours * HOUR_MS,
+        nowMs + byHours * HOUR_MS,
+        0,
+        replace);
   }
 
-  private static Claim warmed(Claim claim) {
-    long atMs = claim.orders().getFirst().givenMs();
-    Warmed warmed =
-        new Warmed(ID, claim.title(), claim.bytes(), Instant.ofEpochMilli(atMs), true, atMs, null);
-    return new Claim(ID, claim.title(), claim.bytes(), true, (double) atMs, claim.orders(), warmed);
+  private void schedule(String title, long bytes) {
+    Showing showing =
+        new Showing("premiere", publish(title, bytes), nowMs + 20 * HOUR_MS, "origin1", 600, false);
+    Showings.schedule(log, showing, Instant.ofEpochMilli(nowMs)).join().orThrow();
+  }
+
+  private void watch(String title) {
+    PlacementState.report(log, Map.of(Digest.parse(id(title)), 100L), nowMs).join().orThrow();
+  }
+
+  private String publish(String title, long bytes) {
+    sizes.put(id(title), bytes);
+    sell(title, Instant.EPOCH);
+    return id(title);
+  }
+
+  private void sell(String title, Instant date) {
+    new CatalogueClient(log)
+        .commit(
+            new CatalogueChange.Sell(
+                new CatalogueChange.Copy(id(title), title, 100, 1, date, id(title), null), false));
+  }
+
+  private static String id(String title) {
+    return Digest.of(title.getBytes(UTF_8)).toString();
+  }
+
+  private List<String> kept(int afterHours) {
+    WarmPlan plan = plan(afterHours);
+    return plan.kept().stream().map(plan::title).toList();
+  }
+
+  private WarmPlan plan(int afterHours) {
+    return planOf(
+        scheduleOf(log.part(PlacementState.KIND).orders()).at(nowMs + afterHours * HOUR_MS));
+  }
+
+  private WarmForecast foresee(WarmOrder order) {
+    PlacementState state = log.part(PlacementState.KIND);
+    return new WarmOutlook(
+            scheduleOf(state.orders()),
+            scheduleOf(state.with(log.index() + 1, order)),
+            this::planOf)
+        .of(order, nowMs);
+  }
+
+  private WarmSchedule scheduleOf(List<StandingOrder> orders) {
+    return WarmSchedule.of(log, orders, "s1", "s1", nowMs, Long.MAX_VALUE);
+  }
+
+  private WarmPlan planOf(List<WarmSchedule.Claim> claims) {
+    return new WarmPlan(claims, show -> Objects.requireNonNull(sizes.get(show)), 100);
   }
 }

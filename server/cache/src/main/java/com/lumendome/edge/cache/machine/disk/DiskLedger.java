@@ -17,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -183,13 +182,6 @@ public final class DiskLedger {
 
   double rankMs(ExtentName name) {
     return orderOf(name).rankMs(name);
-  }
-
-  /** Of each of the show's extents of sharp tiles. The least is evicted first. */
-  DoubleStream worthsMs(Digest show) {
-    return extentsOf(show).stream()
-        .mapToDouble(it -> sharp.worthMs(it.name()))
-        .filter(Double::isFinite);
   }
 
   void promote(ExtentName name, long nowMs) {

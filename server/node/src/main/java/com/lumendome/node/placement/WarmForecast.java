@@ -1,0 +1,23 @@
+package com.lumendome.node.placement;
+
+import com.lumendome.node.http.Json;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a site says of an order before it is given.
+ *
+ * @param noRoom why each of its shows would have no room when it is wanted, by id
+ * @param evicted the titles that would lose their room, although the order is not one to replace
+ * @param unmet those that would have none when they are wanted
+ * @param replaced the ids of the shows that it would replace
+ */
+public record WarmForecast(
+    Map<String, String> noRoom, Set<String> evicted, Set<String> unmet, Set<String> replaced) {
+  /** A site answers a POST of a {@link WarmOrder} here, and changes nothing. */
+  public static final String PATH = "/v1/warm-forecast";
+
+  public WarmForecast {
+    Json.requirePresent(noRoom, evicted, unmet, replaced);
+  }
+}
