@@ -34,4 +34,4 @@ A site that has heard no origin asks the registrars, and judges passes by their 
 
 | Test | Before | After |
 |---|---|---|
-| The showing's origin slips 180 s for 10 s, on real processes | Viewers skip 181 s | Not yet run |
+| The showing's origin slips 180 s for 10 s, on real processes | Viewers skip 181 s | None of four skipped or stood still, in one run |

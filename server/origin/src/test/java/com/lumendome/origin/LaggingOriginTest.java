@@ -37,11 +37,18 @@ class LaggingOriginTest {
   @Test
   void aTicketThatItSellsAfterTheRevocationWorks(@TempDir Path folder) throws IOException {
     try (OriginRig rig = new OriginRig(folder);
-        Node origin = new Node(rig.file, "origin1", Role.ORIGIN)) {
+        Node origin = new Node(rig.file, "origin1", Role.ORIGIN);
+        Node first = new Node(rig.file, "registrar1", Role.REGISTRAR);
+        Node second = new Node(rig.file, "registrar2", Role.REGISTRAR)) {
+      for (Node registrar : List.of(first, second)) {
+        NodeAccess.tellWallClock(registrar);
+        registrar.start();
+      }
       OriginRig.publish(rig.shows, "encore", 1);
       NodeAccess access = new NodeAccess(origin, lagging(rig.log));
       OriginServer.install(origin, new FolderStorage(rig.shows), access);
       origin.start();
+      await().atMost(OriginRig.WAIT).until(access::hasHeardAnOrigin);
       String before = rig.sell("origin1", "encore").tickets().getFirst();
 
       missed.set(true);
