@@ -15,6 +15,7 @@ from conformance.record import Asked, Beat, Granted, Welcomed
 
 DRIFT = 0.0205  # each of two clocks may be 1% off
 SLICE = 100_000
+REACH = 50  # in slices. From further away, drift alone makes a bound 100 ms wider
 
 Bounds = Callable[[int, int], tuple[float, float]]  # of a time on an incarnation's clock
 
@@ -50,7 +51,7 @@ def site_clocks(case: Case) -> Bounds:
 
     @cache
     def bounds(incarnation: int, at: int) -> tuple[float, float]:
-        near = [(incarnation, at // SLICE + step) for step in range(-3, 4)]
+        near = [(incarnation, at // SLICE + step) for step in range(-REACH, REACH + 1)]
         return (
             max((lows[key].earliest(at) for key in near if key in lows), default=-inf),
             min((highs[key].latest(at) for key in near if key in highs), default=inf),

@@ -297,6 +297,12 @@ class JudgesTest(unittest.TestCase):
         self.join("twin", "ann", arrival(0, 2, 0) + burst(1022, 2))
         self.rejects(one_site, "ann: two sites at once")
 
+    def test_a_quick_exchange_a_second_earlier_settles_a_slow_moment(self) -> None:
+        self.join("twin", "ann", arrival(0, 3, 0) + burst(1040, 3, round_trip_ms=92))
+        self.rejects(one_site, "perhaps")
+        self.join("eve", "eve", arrival(0, 3, 0) + burst(100, 3, round_trip_ms=2))
+        self.passes(one_site)
+
     def test_two_viewers_that_are_told_different_times(self) -> None:
         """Bob's beat fits his own bid, so only Ann's can contradict it."""
         for ahead_ms, steady in (20, True), (21, False):
