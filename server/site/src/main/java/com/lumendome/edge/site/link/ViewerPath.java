@@ -90,6 +90,7 @@ public final class ViewerPath {
 
   private final double slowestBytesPerSecond;
   private final SendTimes sendTimes = new SendTimes();
+  private final ReportWindow reports;
   private double reportedBytesPerSecond;
   private double bytesPerSecond;
   private double queuedBytes;
@@ -119,6 +120,7 @@ public final class ViewerPath {
     slowestBytesPerSecond =
         Math.max(LEAST_BYTES_PER_SECOND, SLOWEST_IN_BASE_LAYERS * usualShow.baseBytes());
     bytesPerSecond = slowestBytesPerSecond;
+    reports = new ReportWindow(slowestBytesPerSecond, nowUs);
     atUs = nowUs;
     tickedUs = nowUs;
     progressUs = nowUs;
@@ -130,6 +132,7 @@ public final class ViewerPath {
       reportedBytesPerSecond = Math.min(report.bytesPerSecond(), MOST_BYTES_PER_SECOND);
       settleRate();
     }
+    reports.report(Math.min(report.receivedBytes(), sentBytes), nowUs);
     long roundTripUs = report.roundTripMs() * 1_000L;
     // Where TCP sees most of the way, it knows the queue better: a report may have been held up.
     if (tcp == null || tcp.leastRoundTripUs() < roundTripUs / 2) {
@@ -224,6 +227,9 @@ public final class ViewerPath {
               sentBytes - deliveredBytes - onTheWay, (double) (sentBytes - sentBytesAtReading));
       bytes = Math.min(bytes, queue / 1e6 - queued);
       bytes = Math.min(bytes, MOST_UNPACED_S * slowestBytesPerSecond - queuedBytes);
+    }
+    if (lastReading != null && lastReading.near()) {
+      bytes = Math.min(bytes, reports.roomBytes(sentBytes, queueUs));
     }
     return stalled ? 0 : (long) bytes;
   }

@@ -6,6 +6,8 @@ import com.lumendome.media.Bitrates;
 import com.lumendome.protocol.LinkReport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewerPathTest {
   private static final long ROUND_TRIP_US = 40_000;
@@ -108,6 +110,29 @@ class ViewerPathTest {
 
     assertThat(path.tick(proxy, nowUs + LinkBudget.TICK_US)).isEqualTo(3_000);
     assertThat(path.windowRoomBytes()).isEqualTo(Long.MAX_VALUE);
+  }
+
+  /** The player reports a gigabit, twice a second, and the site always has more to send. */
+  @ParameterizedTest
+  @ValueSource(ints = {450_000, 6_000_000})
+  void behindAProxyALinkIsKeptBusyAndItsQueueShort(int linkBytesPerSecond) {
+    TcpState proxy = new TcpState(0, 0, 0, 100, 100, false, 1e5, 8_000, 0);
+    path = new ViewerPath(Bitrates.FULL_SIZE, nowUs);
+    long sent = 0;
+    long received = 0;
+    for (int tick = 0; tick < 1_200; tick++) {
+      nowUs += LinkBudget.TICK_US;
+      received = Math.min(sent, received + linkBytesPerSecond / 40);
+      if (tick % 20 == 0) {
+        path.report(new LinkReport(125_000_000, 20, received), nowUs);
+      }
+      path.tick(proxy, nowUs);
+      int burst = Math.clamp(path.roomBytes(LinkBudget.TICK_US), 0, 200_000);
+      path.sent(burst);
+      sent += burst;
+      assertThat(sent - received).isLessThan((long) (1.6 * linkBytesPerSecond));
+    }
+    assertThat(received).isGreaterThan(28L * linkBytesPerSecond);
   }
 
   @Test
