@@ -70,6 +70,11 @@ public final class BurstBuilder {
     return link.writable() ? Math.min(Math.min(budget.left(), window), path.roomBytes(queueUs)) : 0;
   }
 
+  /** The same for sharp tiles, which must not hold up a later base layer. */
+  public long sharpRoomBytes(long queueUs) {
+    return Math.min(roomBytes(queueUs), path.sharpRoomBytes());
+  }
+
   /** What the viewer's link carries in so long. */
   public long bytesIn(long us) {
     return (long) Math.ceil(path.bytesPerSecond() * us / 1e6);

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.link;
 
 /**
- * Bounds what may be on its way behind a proxy, which takes whatever TCP gives it. The player's
+ * Holds sharp tiles back behind a proxy, which takes whatever TCP gives it. The player's
  * count of received bytes stands in for TCP's acknowledgements. Its measure of the link's rate will
  * not do, since a short burst may arrive all at once on the slowest link.
  */
@@ -10,9 +10,9 @@ final class ReportWindow {
   private static final long WINDOW_US = 1_500_000;
 
   /** Over a shorter time, a burst or a late report would count for too much. */
-  private static final long SAMPLE_US = 250_000;
+  private static final long SAMPLE_US = 400_000;
 
-  private static final double MEMORY_US = 5e6;
+  private static final double MEMORY_US = 10e6;
 
   private final double leastBytesPerSecond;
   private double shownBytesPerSecond;
@@ -38,9 +38,8 @@ final class ReportWindow {
     }
   }
 
-  /** What may queue for longer has more room, so that sharp tiles never shut the base layer out. */
-  double roomBytes(long sentBytes, long queueUs) {
+  long roomBytes(long sentBytes) {
     double bytesPerSecond = Math.max(leastBytesPerSecond, shownBytesPerSecond);
-    return bytesPerSecond * (WINDOW_US + queueUs) / 1e6 - (sentBytes - receivedBytes);
+    return (long) (bytesPerSecond * WINDOW_US / 1e6) - (sentBytes - receivedBytes);
   }
 }

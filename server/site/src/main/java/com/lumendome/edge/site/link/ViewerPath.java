@@ -228,10 +228,12 @@ public final class ViewerPath {
       bytes = Math.min(bytes, queue / 1e6 - queued);
       bytes = Math.min(bytes, MOST_UNPACED_S * slowestBytesPerSecond - queuedBytes);
     }
-    if (lastReading != null && lastReading.near()) {
-      bytes = Math.min(bytes, reports.roomBytes(sentBytes, queueUs));
-    }
     return stalled ? 0 : (long) bytes;
+  }
+
+  /** A further limit on sharp tiles, where TCP does not see the way. */
+  long sharpRoomBytes() {
+    return lastReading != null && lastReading.near() ? reports.roomBytes(sentBytes) : Long.MAX_VALUE;
   }
 
   /** What TCP's window would let out within this tick. More would leave at a time unknown. */

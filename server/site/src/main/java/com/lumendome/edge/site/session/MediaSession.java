@@ -283,7 +283,7 @@ public final class MediaSession implements Bidder {
     return liveBid != null
         && budget.startsTiles()
         && !tiles.underWay()
-        && session.outbox.roomBytes(tickUs()) > 0;
+        && session.outbox.sharpRoomBytes(tickUs()) > 0;
   }
 
   @Override

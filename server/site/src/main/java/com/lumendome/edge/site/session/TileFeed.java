@@ -110,7 +110,7 @@ public final class TileFeed {
     read = payload instanceof PendingPayload pending ? pending : null;
     while (underWay() && index != null && payload != null) {
       int head = SiteCodec.tileHeadBytes(offset);
-      long room = outbox.roomBytes(tickUs);
+      long room = outbox.sharpRoomBytes(tickUs);
       // On a link so slow that a tick cannot hold a head, one byte follows it.
       int left = Math.min(payload.length() - offset, SiteCodec.MAX_PIECE_BYTES);
       int length = Math.clamp(room - head, 1, left);
