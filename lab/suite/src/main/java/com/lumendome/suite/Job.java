@@ -22,6 +22,10 @@ record Job(
     return output.resolve("log.txt");
   }
 
+  TestKind kind() {
+    return isLinter() ? TestKind.WIRING : tests.getFirst().kind();
+  }
+
   boolean isLinter() {
     return tests.isEmpty();
   }

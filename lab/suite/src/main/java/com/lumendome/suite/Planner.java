@@ -16,12 +16,6 @@ final class Planner {
   /** A longer class is split, so that no lane is still busy when the others have finished. */
   private static final double LONGEST_PART_S = 90;
 
-  /** As on the smallest machine that the tests must pass on. */
-  private static final int CORES = 2;
-
-  /** For a cluster of ten JVMs and its viewers, with room to keep their deadlines. */
-  private static final int ALONE_CORES = 4;
-
   /** Halves the CPU that a node takes to start, which is most of what a test's node ever does. */
   private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
@@ -76,7 +70,7 @@ final class Planner {
     List<List<TestMethod>> parts = new ArrayList<>();
     for (TestMethod test : ofClass) {
       parts.stream()
-          .filter(part -> part.getFirst().alone() == test.alone())
+          .filter(part -> part.getFirst().kind() == test.kind())
           .filter(part -> seconds(part) + timings.seconds(test) <= LONGEST_PART_S)
           .findFirst()
           .ifPresentOrElse(part -> part.add(test), () -> parts.add(new ArrayList<>(List.of(test))));
@@ -105,6 +99,10 @@ final class Planner {
             "-Xmx3g",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
+    int cores = tests.stream().mapToInt(test -> test.kind().cores).max().orElseThrow();
+    if (cores == 0) { // It may run on any core, and must not size its pools by that.
+      command.add("-XX:ActiveProcessorCount=2");
+    }
     command.addAll(javaOptions);
     command.addAll(List.of("--class-path", withJunitConsole(module.classPath())));
     command.addAll(
@@ -117,7 +115,6 @@ final class Planner {
             "--reports-dir=" + folder));
     TestModule.JUNIT_SETTINGS.forEach((key, value) -> command.add("--config=" + key + "=" + value));
     tests.forEach(test -> command.add("--select-unique-id=" + test.id()));
-    int cores = tests.stream().anyMatch(TestMethod::alone) ? ALONE_CORES : CORES;
     double seconds = timings.setUpSeconds(tests.getFirst()) + seconds(tests);
     return new Job(name, module.folder(), command, folder, cores, seconds, tests);
   }

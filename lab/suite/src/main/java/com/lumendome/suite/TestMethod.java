@@ -4,9 +4,8 @@ package com.lumendome.suite;
  * A method that JUnit found. It may stand for many tests, if it has parameters.
  *
  * @param id JUnit's unique id
- * @param alone whether it judges deadlines, and so has the tag {@code alone}
  */
-record TestMethod(String id, Class<?> type, String method, boolean alone) {
+record TestMethod(String id, Class<?> type, String method, TestKind kind) {
   String name() {
     return type.getSimpleName() + "#" + method;
   }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.junit.platform.engine.TestTag;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.ClassSource;
@@ -23,7 +24,10 @@ record TestModule(Path folder) {
   static final Map<String, String> JUNIT_SETTINGS =
       Map.of("jqwik.database", "", "jqwik.reporting.onlyfailures", "true");
 
-  private static final TestTag ALONE = TestTag.create("alone");
+  /** Their tests are logic unless tagged otherwise, and those of the other modules are wiring. */
+  private static final Pattern OF_LOGIC =
+      Pattern.compile(
+          ".*/(core/\\w+|client/player|server/(auction|packager|seats|site)|lab/(checker|model|policies|simulator))");
 
   List<String> classPath() throws IOException {
     List<String> entries = new ArrayList<>();
@@ -66,9 +70,18 @@ record TestModule(Path folder) {
     }
   }
 
-  private static TestMethod method(Class<?> type, TestIdentifier test) {
+  private TestMethod method(Class<?> type, TestIdentifier test) {
     String name = test.getUniqueIdObject().getLastSegment().getValue().replaceFirst("\\(.*", "");
-    return new TestMethod(test.getUniqueId(), type, name, test.getTags().contains(ALONE));
+    return new TestMethod(test.getUniqueId(), type, name, kind(test.getTags()));
+  }
+
+  private TestKind kind(Set<TestTag> tags) {
+    if (tags.contains(TestTag.create("alone"))) {
+      return TestKind.TIMED;
+    }
+    boolean logic =
+        tags.contains(TestTag.create("logic")) || OF_LOGIC.matcher(folder.toString()).matches();
+    return logic && !tags.contains(TestTag.create("wiring")) ? TestKind.LOGIC : TestKind.WIRING;
   }
 
   private Path testClasses() {

@@ -18,10 +18,12 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** An application's calls to a player whose site never answers. */
+@Tag("wiring")
 class HeadsetCallsTest implements Transport.Socket {
   private final Viewing viewing = new Viewing(ticket(""), "wss://127.0.0.1:1");
 

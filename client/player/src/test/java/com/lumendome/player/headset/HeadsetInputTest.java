@@ -11,8 +11,10 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.DoubleRange;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("wiring")
 class HeadsetInputTest {
   @Property
   void aQuaternionOfAnyLengthGivesItsYawAndPitch(

@@ -27,10 +27,12 @@ import java.util.concurrent.LinkedBlockingQueue;
 import okhttp3.Dispatcher;
 import okhttp3.OkHttpClient;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Against a site that the test plays by hand, on loopback. */
 @SuppressWarnings("AddressSelection") // They are numeric.
+@Tag("wiring")
 class OkHttpTransportTest implements Transport.Listener {
   private final ServerSocket site = new ServerSocket(0, 8, InetAddress.getByName("127.0.0.1"));
   private final String port = ":" + site.getLocalPort();
