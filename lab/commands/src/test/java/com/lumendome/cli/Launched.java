@@ -20,8 +20,9 @@ import java.util.stream.Stream;
 record Launched(Process process, Path log) implements AutoCloseable {
   static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
-  /** As {@code lumen test} gives to the nodes, through {@code LUMEN_JAVA_OPTS}. */
-  private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+  /** As {@code lumen test} gives to the nodes. */
+  private static final List<String> QUICK_START =
+      List.of(System.getenv().getOrDefault("LUMEN_JAVA_OPTS", "-XX:TieredStopAtLevel=1").split(" ", -1));
 
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int LAST_WORDS_S = 15;
@@ -35,10 +36,10 @@ record Launched(Process process, Path log) implements AutoCloseable {
   static Launched through(List<String> launcher, Path folder, Object... arguments)
       throws IOException {
     List<String> command = new ArrayList<>(launcher);
+    command.add(JAVA);
+    command.addAll(QUICK_START);
     command.addAll(
         List.of(
-            JAVA,
-            QUICK_START,
             "--sun-misc-unsafe-memory-access=allow",
             "-jar",
             System.getProperty("lumen.jar")));

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * One process to run in a lane: a linter, or some tests of one class.
+ * One process to run in a lane: a linter or another tool, or some tests of one class.
  *
  * @param output the folder for its log and its reports
  * @param seconds how long it is expected to take

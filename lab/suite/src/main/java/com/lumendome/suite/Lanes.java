@@ -108,7 +108,7 @@ final class Lanes {
     if (idle) {
       command.addAll(List.of("chrt", "--idle", "0"));
     }
-    if (!job.isLinter()) { // Maven may have to download a linter.
+    if (!job.command().getFirst().equals("mvn")) { // Maven may have to download a linter.
       command.addAll(host.ownNetwork());
     }
     command.addAll(job.command());

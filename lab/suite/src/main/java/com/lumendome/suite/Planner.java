@@ -19,6 +19,8 @@ final class Planner {
   /** Halves the CPU that a node takes to start, which is most of what a test's node ever does. */
   private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
+  private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+
   private final Path root;
   private final Path output;
   private final Timings timings;
@@ -40,6 +42,22 @@ final class Planner {
         120,
         "mvn -B -Dorg.slf4j.simpleLogger.defaultLogLevel=warn" // --quiet would hide the findings.
             + " -Daether.connector.resumeDownloads=false --fail-at-end -T1C -Plint test-compile");
+  }
+
+  /**
+   * Archives the classes of {@code lumen.jar}, which saves a quarter of the CPU that each later JVM
+   * takes to start. It counts as long, so that it comes before the wiring.
+   */
+  Job classArchiver() {
+    String script =
+        """
+        "$0" %s -Xlog:cds*=off --sun-misc-unsafe-memory-access=allow -XX:ArchiveClassesAtExit=draft \
+          -cp "$1/lab/commands/target/lumen.jar" "$1/lab/suite/src/main/java/%s.java" && mv draft "$2"
+        """
+            .formatted(QUICK_START, ClassDataRun.class.getName().replace('.', '/'));
+    List<String> command = List.of("sh", "-c", script, JAVA, "" + root, "" + classArchive());
+    Path folder = folder("class-archive");
+    return new Job("class-archive", folder, command, folder, TestKind.WIRING.cores, 300, List.of());
   }
 
   List<Job> scriptLinters() {
@@ -88,11 +106,14 @@ final class Planner {
     String name = tests.getFirst().type().getSimpleName();
     Path folder = folder(name);
     List<String> command = new ArrayList<>();
-    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    // A JVM that finds no archive, or one for another class path, starts as usual.
+    String nodeOptions =
+        "%s -XX:SharedArchiveFile=%s -Xlog:cds*=off,aot*=off"
+            .formatted(QUICK_START, classArchive());
     command.addAll(
         tests.getFirst().startsProcesses()
-            ? List.of("env", "LUMEN_JAVA_OPTS=" + QUICK_START, java, QUICK_START)
-            : List.of(java));
+            ? List.of("env", "LUMEN_JAVA_OPTS=" + nodeOptions, JAVA, QUICK_START)
+            : List.of(JAVA));
     command.addAll(
         List.of(
             "-enableassertions",
@@ -129,6 +150,10 @@ final class Planner {
   private Job linter(String name, int cores, double seconds, String command) {
     return new Job(
         name, root, List.of(command.split(" ", -1)), folder(name), cores, seconds, List.of());
+  }
+
+  private Path classArchive() {
+    return output.resolve("classes.jsa");
   }
 
   private Path folder(String name) {

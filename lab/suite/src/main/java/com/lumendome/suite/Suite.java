@@ -113,6 +113,7 @@ public final class Suite implements Callable<Integer> {
     }
     if (names.isEmpty()) {
       jobs.add(planner.javaLinter());
+      jobs.add(planner.classArchiver());
     }
     if (ci) {
       jobs.addAll(planner.scriptLinters());
