@@ -15,6 +15,7 @@ final class PlayerJudge {
   private final Whereabouts whereabouts;
   private final Playback playback;
   private final List<Saved> saved = new ArrayList<>();
+  private @Nullable String ownStore;
   private @Nullable Word lastPlayback;
   private long playbackUs = -FOREVER;
   private long leftUs = FOREVER;
@@ -59,7 +60,7 @@ final class PlayerJudge {
     new Failovers(player.name(), evidence.run().faults(), whereabouts, playback)
         .judge(leftUs, findings);
     for (Saved chunk : saved) {
-      evidence.traces().judge(player, chunk.digest, whereabouts.runUs(chunk.atUs), findings);
+      evidence.traces().judge(player, ownStore, chunk.digest, whereabouts.runUs(chunk.atUs), findings);
     }
   }
 
@@ -98,6 +99,7 @@ final class PlayerJudge {
         playback.base(nowUs, segment);
       }
       case CLOSE -> connection(in).close(nowUs);
+      case STORES -> ownStore = evidence.traces().known(in);
       case SAVED -> saved.add(new Saved(nowUs, in.digest()));
       default -> throw in.error("this line belongs in a site's log");
     }

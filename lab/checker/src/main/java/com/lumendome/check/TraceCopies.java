@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The chunks that each trace store held after the run. */
 final class TraceCopies {
@@ -38,17 +39,27 @@ final class TraceCopies {
     }
   }
 
-  /** Judges one acknowledged chunk. */
-  void judge(PlayerFacts player, long digest, long savedRunUs, Findings findings) {
+  /** Reads the name of a store. */
+  String known(Cursor in) {
+    String store = in.name();
+    if (!stores.contains(store)) {
+      throw in.error("run.txt lists no store " + store);
+    }
+    return store;
+  }
+
+  /** Judges one acknowledged chunk. {@code ownStore} is of its group, if the record says which. */
+  void judge(PlayerFacts player, @Nullable String ownStore, long digest, long savedRunUs, Findings findings) {
     long key = key(player.show(), player.viewer(), digest);
     int copies = copies(stores, key);
     if (copies >= COPIES) {
       findings.kept(TRACES);
       return;
     }
-    // A chunk that is on no store may be of any group.
+    // A chunk that is on no store may be of any group that the record allows.
     List<Boolean> explained =
         run.storeGroups().stream()
+            .filter(group -> ownStore == null || group.contains(ownStore))
             .filter(group -> copies(group, key) == copies)
             .map(group -> copies + lost(group, key, savedRunUs) >= COPIES)
             .toList();
@@ -91,10 +102,7 @@ final class TraceCopies {
     if (!in.name().equals("store")) {
       throw in.error("expected 'store NAME'");
     }
-    String store = in.name();
-    if (run.storeGroups().stream().noneMatch(group -> group.contains(store))) {
-      throw in.error("run.txt lists no store " + store);
-    }
+    String store = known(in);
     in.endLine();
     LongStream.Builder keys = LongStream.builder();
     for (String word = in.name(); !word.equals("end"); word = in.name()) {

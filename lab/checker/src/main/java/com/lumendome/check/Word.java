@@ -19,6 +19,7 @@ enum Word {
   BASE,
   CLOSE,
   SAVED,
+  STORES,
   START,
   SHOWING,
   PLAY,

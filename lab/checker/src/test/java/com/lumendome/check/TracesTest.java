@@ -90,6 +90,19 @@ class TracesTest extends GoodRecord {
   }
 
   @Test
+  void decidesByTheGroupThatTheRecordGivesTheViewer() {
+    lose("t1");
+    lose("t2");
+    change("run.txt", "stores", "stores t4 t5\nstores");
+    fault("1006s wipe t4");
+    fault("1006s wipe t5");
+    viewer("saved", "stores 5s t1\nsaved");
+    assertBroken("traces", "no store");
+    viewer("stores 5s t1", "stores 5s t4");
+    assertHeld("traces", 1);
+  }
+
+  @Test
   void countsAStoreOnceThoughTwoGroupsListIt() {
     lose("t2");
     change("run.txt", "stores", "stores t1 t3\nstores");

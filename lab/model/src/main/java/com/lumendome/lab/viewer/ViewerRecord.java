@@ -14,6 +14,7 @@ import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.traces.StoreGroups;
 import java.math.BigDecimal;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -65,6 +66,8 @@ final class ViewerRecord implements PlayerObserver {
     line("clock", joinUs).add(file.runUs(joinUs)).end();
     line("start", joinUs).add(scenario.startAtUs(viewer)).add(viewer.startUs()).end();
     scenario.showingAtUs(viewer).ifPresent(atUs -> line("showing", joinUs).add(atUs).end());
+    StoreGroups groups = new StoreGroups(scenario.backend().traceStores());
+    line("stores", joinUs).add(groups.forViewer(viewer.id()).getFirst()).end();
     LinkTrace trace = viewer.conditions().trace();
     if (trace != null) {
       for (LinkTrace.Step step : trace.steps(scenario.leaveUs(viewer) - joinUs, RATE_US)) {
