@@ -56,3 +56,27 @@ At first 20 of 54 stories differed, most by one tick. The causes were in the com
 | e5857c56 | 32 | 7.6 | The runner started `KnownBugTest`'s specimens |
 | 0dba640b | 23 | 9.7 | `DashboardIT` found [a chart that the page hid](bugs/dashboard-misleads.md) |
 | df034a64 | 32 | 6.5 | All 3,804 passed |
+
+## Logic on idle time
+
+**Problem.** By release 0.6.1 the suite took 14 to 16 minutes on 32 cores. It reserved 26,600 core-seconds and used under half. Tests in virtual time held 3,600 of its 9,200 listed seconds, each on two cores that it did not need to itself.
+
+| Option | Why, or why not |
+|---|---|
+| One pool for everything that judges no deadline | A test on real sockets would again depend on its neighbors, and would see 32 cores in place of two |
+| Two jobs to each pair of cores | A cluster needs both cores while it starts, which is when most waits run out |
+| **Logic at idle priority on the wiring's cores** | Chosen. The kernel takes the core from it at once, so the wiring meets the conditions that it had. The timed tests run first, and logic never gets their cores |
+
+Idle priority starves a test if something else fills the machine. So a run uses it only when its own jobs must wait for cores.
+
+## The class-data archive
+
+User and system CPU, with the quick compiler, two runs each on busy cores:
+
+| Archive | To make | `lumen init` | A trace store's first 5 s |
+|---|---|---|---|
+| None | | 1.41, 1.54 s | 3.06, 2.73 s |
+| Every class of the jars and of `java.base` | 18 s, 174 MB | 1.29, 1.20 s | Not run |
+| **Of a training run, on top of the JDK's own** | 13 s, 64 MB | 1.13, 1.10 s | 2.08, 2.33 s |
+
+The second kind also fails softly: a JVM that finds no archive, or has another class path, uses the JDK's. So no job waits for it. Processes that are started with a test's own class path do not gain.

@@ -60,7 +60,9 @@ final class PlayerJudge {
     new Failovers(player.name(), evidence.run().faults(), whereabouts, playback)
         .judge(leftUs, findings);
     for (Saved chunk : saved) {
-      evidence.traces().judge(player, ownStore, chunk.digest, whereabouts.runUs(chunk.atUs), findings);
+      evidence
+          .traces()
+          .judge(player, ownStore, chunk.digest, whereabouts.runUs(chunk.atUs), findings);
     }
   }
 

@@ -49,7 +49,12 @@ final class TraceCopies {
   }
 
   /** Judges one acknowledged chunk. {@code ownStore} is of its group, if the record says which. */
-  void judge(PlayerFacts player, @Nullable String ownStore, long digest, long savedRunUs, Findings findings) {
+  void judge(
+      PlayerFacts player,
+      @Nullable String ownStore,
+      long digest,
+      long savedRunUs,
+      Findings findings) {
     long key = key(player.show(), player.viewer(), digest);
     int copies = copies(stores, key);
     if (copies >= COPIES) {

@@ -22,7 +22,10 @@ record Launched(Process process, Path log) implements AutoCloseable {
 
   /** As {@code lumen test} gives to the nodes. */
   private static final List<String> QUICK_START =
-      List.of(System.getenv().getOrDefault("LUMEN_JAVA_OPTS", "-XX:TieredStopAtLevel=1").split(" ", -1));
+      List.of(
+          System.getenv()
+              .getOrDefault("LUMEN_JAVA_OPTS", "-XX:TieredStopAtLevel=1")
+              .split(" ", -1));
 
   private static final Duration PATIENCE = Duration.ofMinutes(3);
   private static final int LAST_WORDS_S = 15;
@@ -39,10 +42,7 @@ record Launched(Process process, Path log) implements AutoCloseable {
     command.add(JAVA);
     command.addAll(QUICK_START);
     command.addAll(
-        List.of(
-            "--sun-misc-unsafe-memory-access=allow",
-            "-jar",
-            System.getProperty("lumen.jar")));
+        List.of("--sun-misc-unsafe-memory-access=allow", "-jar", System.getProperty("lumen.jar")));
     Stream.of(arguments).map(String::valueOf).forEach(command::add);
     return start(new ProcessBuilder(command).directory(folder.toFile()), folder);
   }

@@ -23,8 +23,8 @@ import java.util.stream.Stream;
 /**
  * Runs jobs side by side, the longest of each kind first. Each has a lane: a network and a process
  * group that no other job shares, and the cores that its kind needs. So a test meets the same
- * conditions on any size of machine. Logic has no cores of its own. Where jobs must wait for cores, it
- * runs at idle priority on those of the wiring, which leaves over half of their time unused.
+ * conditions on any size of machine. Logic has no cores of its own. Where jobs must wait for cores,
+ * it runs at idle priority on those of the wiring, which leaves over half of their time unused.
  */
 final class Lanes {
   private record Lane(Job job, List<Integer> cores, Process process, long startNs) {}
@@ -44,7 +44,9 @@ final class Lanes {
   List<Outcome> run(List<Job> jobs, Consumer<Outcome> progress)
       throws IOException, InterruptedException {
     List<Job> inOrder =
-        jobs.stream().sorted(comparing(Job::kind).thenComparing(Job::seconds, reverseOrder())).toList();
+        jobs.stream()
+            .sorted(comparing(Job::kind).thenComparing(Job::seconds, reverseOrder()))
+            .toList();
     Queue<Job> waiting = new ArrayDeque<>(inOrder.stream().filter(job -> job.cores() > 0).toList());
     Queue<Job> logic = new ArrayDeque<>(inOrder.stream().filter(job -> job.cores() == 0).toList());
     List<Integer> free = new ArrayList<>(host.cores());

@@ -19,7 +19,8 @@ final class Planner {
   /** Halves the CPU that a node takes to start, which is most of what a test's node ever does. */
   private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
-  private static final String JAVA = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+  private static final String JAVA =
+      Path.of(System.getProperty("java.home"), "bin", "java").toString();
 
   private final Path root;
   private final Path output;

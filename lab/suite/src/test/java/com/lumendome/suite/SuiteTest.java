@@ -135,7 +135,10 @@ class SuiteTest {
     List<String> logic = List.of(Files.readString(root.resolve("m/Logic")).strip().split(" ", -1));
     assertThat(logic.get(2)).isEqualTo("SCHED_IDLE");
     boolean later = Long.parseLong(logic.get(0)) > Long.parseLong(timed.get(1));
-    assertThat(later || new BigInteger(logic.get(3), 16).and(new BigInteger(timed.get(3), 16)).signum() == 0)
+    assertThat(
+            later
+                || new BigInteger(logic.get(3), 16).and(new BigInteger(timed.get(3), 16)).signum()
+                    == 0)
         .as("%s beside %s", logic, timed)
         .isTrue();
   }

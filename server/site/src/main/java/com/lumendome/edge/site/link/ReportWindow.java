@@ -1,9 +1,9 @@
 package com.lumendome.edge.site.link;
 
 /**
- * Holds sharp tiles back behind a proxy, which takes whatever TCP gives it. The player's
- * count of received bytes stands in for TCP's acknowledgements. Its measure of the link's rate will
- * not do, since a short burst may arrive all at once on the slowest link.
+ * Holds sharp tiles back behind a proxy, which takes whatever TCP gives it. The player's count of
+ * received bytes stands in for TCP's acknowledgements. Its measure of the link's rate will not do,
+ * since a short burst may arrive all at once on the slowest link.
  */
 final class ReportWindow {
   /** Three times the longest gap between bids, and under half of the base layer in hand. */

@@ -233,7 +233,9 @@ public final class ViewerPath {
 
   /** A further limit on sharp tiles, where TCP does not see the way. */
   long sharpRoomBytes() {
-    return lastReading != null && lastReading.near() ? reports.roomBytes(sentBytes) : Long.MAX_VALUE;
+    return lastReading != null && lastReading.near()
+        ? reports.roomBytes(sentBytes)
+        : Long.MAX_VALUE;
   }
 
   /** What TCP's window would let out within this tick. More would leave at a time unknown. */

@@ -127,7 +127,9 @@ class ViewerPathTest {
         path.report(new LinkReport(125_000_000, 20, received), nowUs);
       }
       path.tick(proxy, nowUs);
-      int burst = Math.clamp(Math.min(path.roomBytes(LinkBudget.TICK_US), path.sharpRoomBytes()), 0, 200_000);
+      int burst =
+          Math.clamp(
+              Math.min(path.roomBytes(LinkBudget.TICK_US), path.sharpRoomBytes()), 0, 200_000);
       path.sent(burst);
       sent += burst;
       assertThat(sent - received).isLessThan((long) (1.6 * linkBytesPerSecond));
