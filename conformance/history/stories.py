@@ -282,11 +282,13 @@ def upgrade(trial: Trial, new: Path) -> None:
     trial.workload.stop()
     trial.workload.start_customers()
     bed.lumen = new
-    for node in REGISTRARS + ORIGINS + STORES + SITES:
+    for node in REGISTRARS + STORES + SITES + ORIGINS:
         trial.note(f"upgrade {node}")
         bed.kill(node, gently=True)
         bed.start(node)
         trial.wait_for(f"{node} is ready", lambda: bed.is_ready(node))
+    trial.operate(0, "upgrade finish", "--dry-run")
+    trial.operate(0, "upgrade finish")
     trial.operate(0, "status")
     trial.workload.show_telling_tickets()
     bed.speed_up_commands()

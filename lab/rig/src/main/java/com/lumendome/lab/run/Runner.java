@@ -24,6 +24,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,9 +138,14 @@ public final class Runner {
   }
 
   private Performance.Seen play(Rig rig) throws IOException, InterruptedException {
-    return new Performance(
-            scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig))
-        .play(Crowd.timeToBook(scenario).dividedBy((long) plan.slowdown()));
+    Optional<Thread> finishing = Optional.ofNullable(upgrade).map(it -> it.finishWhenDue(rig));
+    try {
+      return new Performance(
+              scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig))
+          .play(Crowd.timeToBook(scenario).dividedBy((long) plan.slowdown()));
+    } finally {
+      finishing.ifPresent(Thread::interrupt);
+    }
   }
 
   private void warnOfFiles() {

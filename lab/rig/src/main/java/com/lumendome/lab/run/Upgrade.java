@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,6 +23,7 @@ final class Upgrade {
 
   private final Path jar;
   private final Scenario scenario;
+  private volatile String ending = "The upgrade was not finished.";
 
   /** Refuses a jar that is not the product's, and a scenario that would upgrade nothing. */
   Upgrade(Path jar, Scenario scenario) {
@@ -46,11 +48,11 @@ final class Upgrade {
     Folders.delete(cluster.settings().keys());
     List<String> issue =
         NodeLauncher.java(List.of(), List.of("keys", "issue", clusterFile.toString()));
-    Process process = new ProcessBuilder(earlier(issue)).redirectErrorStream(true).start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    if (process.onExit().join().exitValue() != 0) {
+    try {
+      run(earlier(issue));
+    } catch (IOException e) {
       throw new IOException(
-          "the earlier build cannot use this run's cluster file: " + output.strip());
+          "the earlier build cannot use this run's cluster file: " + e.getMessage(), e);
     }
   }
 
@@ -65,16 +67,48 @@ final class Upgrade {
     return changed;
   }
 
+  /** Ends the upgrade as an operator does, once the last node is back, while the viewers play. */
+  Thread finishWhenDue(Rig rig) {
+    return Thread.ofVirtual()
+        .start(
+            () -> {
+              try {
+                while (!left(rig).isEmpty()) {
+                  Thread.sleep(Duration.ofSeconds(1));
+                }
+                String file = rig.folder().clusterFile().toString();
+                ending = run(NodeLauncher.java(List.of(), List.of("upgrade", "finish", file)));
+              } catch (IOException e) {
+                ending = "It could not be finished: " + e.getMessage();
+              } catch (InterruptedException runIsOver) {
+                // The summary names the nodes that are left.
+              }
+            });
+  }
+
+  private static String run(List<String> command) throws IOException {
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
+    if (process.onExit().join().exitValue() != 0) {
+      throw new IOException(output);
+    }
+    return output;
+  }
+
+  private List<String> left(Rig rig) {
+    return scenario.nodes().stream()
+        .filter(id -> rig.node(id).starts() < 2 || !rig.operator().isReady(id))
+        .toList();
+  }
+
   String summary(Rig rig) {
-    List<String> left =
-        scenario.nodes().stream()
-            .filter(id -> rig.node(id).starts() < 2 || !rig.operator().isReady(id))
-            .toList();
-    return "%d of %d nodes were upgraded from %s and are ready%s.%n"
+    List<String> left = left(rig);
+    return "%d of %d nodes were upgraded from %s and are ready%s. %s%n"
         .formatted(
             scenario.nodes().size() - left.size(),
             scenario.nodes().size(),
             jar,
-            left.isEmpty() ? "" : "; not " + String.join(", ", left));
+            left.isEmpty() ? "" : "; not " + String.join(", ", left),
+            ending);
   }
 }

@@ -91,8 +91,7 @@ public final class KeysCommand {
       @Option(
               names = "--algorithm",
               paramLabel = "RS256|ES256",
-              description =
-                  "ES256 signs far faster, but no node of 0.5.0 can read its keys. By default, that of the last key.")
+              description = "ES256 signs far faster. By default, that of the last key.")
           @Nullable TicketAlgorithm algorithm)
       throws IOException {
     ClusterFile cluster = read(clusterFile);

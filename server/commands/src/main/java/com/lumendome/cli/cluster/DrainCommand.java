@@ -10,9 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -27,8 +25,8 @@ public final class DrainCommand implements Callable<Integer> {
   private static final String PATH = "/v1/drain";
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
-  /** A site's answer. Release 0.2.0 gives no {@code staying}. */
-  record Draining(int viewers, @Nullable Integer staying) {}
+  /** A site's answer. */
+  record Draining(int viewers, int staying) {}
 
   @Mixin private ClusterArgument clusterFile;
 
@@ -92,7 +90,7 @@ public final class DrainCommand implements Callable<Integer> {
           progress.show(most - left, most);
         }
         if (left == 0) {
-          return Objects.requireNonNullElse(answer.staying(), 0);
+          return answer.staying();
         }
         if (System.nanoTime() - deadlineNs > 0) {
           throw new IOException(

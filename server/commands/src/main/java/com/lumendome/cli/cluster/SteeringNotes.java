@@ -49,7 +49,6 @@ final class SteeringNotes {
     return notes;
   }
 
-  /** Empty for a site of version 0.3.0, which names none. */
   private static Map<String, Integer> homes(JsonNode steering) {
     Map<String, Integer> homes = new LinkedHashMap<>();
     for (JsonNode partner : steering.path("partners")) {

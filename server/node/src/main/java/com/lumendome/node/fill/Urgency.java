@@ -20,7 +20,7 @@ public record Urgency(FetchClass kind, int slackMs, float price, int rank, boole
     this(kind, slackMs, price, 0, false);
   }
 
-  /** For a caller that says nothing, as sites of version 0.5.0 do. */
+  /** For a caller that says nothing, such as a plain HTTP client. */
   public static Urgency unstated(boolean sharp) {
     return sharp ? new Urgency(FetchClass.SHARP, 0, 0) : AT_ONCE;
   }

@@ -19,9 +19,6 @@ final class Bundler {
 
   private static final long SECOND_US = 1_000_000;
 
-  /** A node of version 0.5.0 takes no bundles, and may have been upgraded after this long. */
-  private static final long RETRY_US = 60_000_000;
-
   /** A fetch, where to take a heap buffer of a given length for it, and who waits for it. */
   record Order(
       Bundle.Line line, IntFunction<ByteBuffer> buffers, CompletableFuture<ByteBuffer> body) {}
@@ -33,7 +30,6 @@ final class Bundler {
   private final List<Order> gathered = new ArrayList<>();
   private double fetchesASecond;
   private long countedAtUs;
-  private long refusedUntilUs = Long.MIN_VALUE;
   private boolean flushIsDue;
 
   /** {@code soon} runs a task once the fetches that are being made together have been made. */
@@ -46,17 +42,13 @@ final class Bundler {
     send(gather(order, nowUs));
   }
 
-  synchronized void refused(long nowUs) {
-    refusedUntilUs = nowUs + RETRY_US;
-  }
-
   private synchronized List<Order> gather(Order order, long nowUs) {
     fetchesASecond =
         1 + fetchesASecond * Math.exp(Math.min(0, (double) (countedAtUs - nowUs)) / SECOND_US);
     countedAtUs = nowUs;
     gathered.add(order);
     int size = Math.min((int) fetchesASecond / REQUESTS_A_SECOND, Bundle.MOST_FETCHES);
-    if (gathered.size() >= size || nowUs < refusedUntilUs) {
+    if (gathered.size() >= size) {
       return takeAll();
     }
     if (!flushIsDue) {

@@ -115,10 +115,7 @@ public final class NodeClient {
   }
 
   private void endIfOpen(Kind kind, Bundler.Order order, @Nullable Throwable failure) {
-    if (failure instanceof HttpError) {
-      bundler(kind).refused(System.nanoTime() / 1_000);
-      sendAll(kind, List.of(order));
-    } else if (!order.body().isDone()) {
+    if (!order.body().isDone()) {
       order
           .body()
           .completeExceptionally(

@@ -31,9 +31,7 @@ import java.util.Date;
  * only for ES256. See journal/ticket-rush.md.
  */
 public enum TicketAlgorithm {
-  /**
-   * The only one that 0.5.0 reads. A cluster made by that version keeps it until told otherwise.
-   */
+  /** A cluster that release 0.5.0 or an earlier one made keeps it until told otherwise. */
   RS256,
 
   /** That of a new cluster, since it signs thirteen times as fast. */

@@ -55,18 +55,6 @@ class BundleTest {
   }
 
   @Test
-  void aNodeThatTakesNoBundlesIsAskedForEachFetchAlone() throws IOException {
-    try (TestCluster cluster = new TestCluster(folder)) {
-      serve(cluster);
-      List<Bundler.Order> orders = orders("/bytes/5", "/none");
-      send(cluster, orders);
-
-      assertThat(orders.getFirst().body().join()).isEqualTo(bytes(5));
-      assertFails(orders.getLast(), "no such path");
-    }
-  }
-
-  @Test
   void whatIsUnansweredFailsWithItsConnection() throws IOException {
     try (TestCluster cluster = new TestCluster(folder)) {
       Node origin = cluster.start("origin1");
