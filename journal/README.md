@@ -114,6 +114,8 @@ the fix, what was tried in vain, and its test.
 | [From origins](from-origins.md) | Order tiles at the link's rate, bundle fetches, and G1 in place of Shenandoah |
 | [The first flight](first-flight.md) | What shortens a start amid dropouts |
 | [The fleet's map](fleet-map.md) | Whether the file or the log wins, and two steps for machines that share a link |
+| [One owner of the map](one-owner-of-the-map.md) | The file only founds a cluster, and what must stay in it |
+| [A gate for formats](format-gate.md) | One entry after which no older program is served, and a freeze until then |
 | [Causes of stalls](stall-causes.md) | Charge the time in which a viewer is short to a cause |
 | [A fleet's dashboard](dashboard-of-a-fleet.md) | Poll 1,200 sites within a budget |
 | [Proportional purge](proportional-purge.md) | A slot for each viewing, so that a viewer and a day are each one range |

@@ -6,8 +6,8 @@
 
 **Cause.** The [fix for paused sites](map-apply-removes-silent-site.md) took one refused connection for a stopped node. `revoke` had [made the same mistake](revoke-succeeds-past-rejecting-firewall.md), and its check was not shared.
 
-**Fix.** Both use `ClosedPorts`: every address of the node must refuse, and so must a site's viewer port.
+**First fix.** Both used `ClosedPorts`: every address of the node had to refuse, and so had a site's viewer port. `revoke` believed only loopback, but `map apply` believed any host, so that a site which was stopped as the manual says needed no `--stopped`. A firewall that rejected the operator on both ports, and let viewers in, still misled it.
 
-**Not chosen.** `revoke` believes only loopback. Here that would demand `--stopped` for every site that was stopped as the manual says, and a word that is always needed is given without thought. So a firewall that rejects the operator on the viewer port too, and lets viewers in, still misleads the command.
+**Fix.** No refusal from beyond loopback counts, for any command. Removing a node of another machine now always takes the operator's word, and the manual's procedure has it.
 
 **Test.** `WalledSiteTest`.
