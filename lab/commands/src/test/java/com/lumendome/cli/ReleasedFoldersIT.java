@@ -1,14 +1,19 @@
 package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.http.Json;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +59,53 @@ class ReleasedFoldersIT {
     open("0.6.1");
   }
 
-  private void open(String release) throws Throwable {
+  /** As if {@code upgrade finish} had died right after its first entry. */
+  static final class PassGate {
+    private PassGate() {}
+
+    static void main(String[] args) {
+      try (ControlClient log = new ControlClient(ClusterFile.read(Path.of(args[0])))) {
+        FormatGate.pass(log).join().orThrow();
+      }
+      System.exit(0);
+    }
+  }
+
+  @Test
+  void anUpgradeFreezesChangesAndCanBeFinishedAfterItWasCutShort() throws Exception {
+    unpack("0.6.1");
+    Path file = folder.resolve("cluster.yaml");
+    List<String> nodes = ClusterFile.read(file).members().stream().map(Member::id).toList();
+    // With its nodes named, 'up' leaves the upgrade to the operator.
+    try (LiveCluster cluster = new LiveCluster(folder, start("up", nodes.toArray(String[]::new)))) {
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .untilAsserted(() -> assertThat(lumen("status")).contains("upgrade is not finished"));
+      assertThat(lumen("upgrade finish", "--dry-run")).contains("Nothing was changed");
+      lumen("ticket", "encore", "gil");
+      List<Launched> frozen =
+          List.of(
+              start("unpublish", "encore"),
+              start("traces delete", "--viewer", "ann"),
+              start("showing schedule", "encore", "--in-s=900"),
+              start("warm", "encore"),
+              start("map apply"));
+      for (Launched command : frozen) {
+        assertThat(command.exitsWith(3)).contains("lumen upgrade finish");
+      }
+
+      List<String> cutShort = new ArrayList<>(clock);
+      cutShort.addAll(Launched.java(PassGate.class, file));
+      Launched.start(new ProcessBuilder(cutShort), folder).exitsWith(0);
+      assertThat(lumen("upgrade finish")).contains("is finished");
+
+      assertThat(lumen("status")).doesNotContain("upgrade is not finished");
+      exportsWhatItDid("after");
+      ticketsAreJudgedAsTheyWere(cluster);
+    }
+  }
+
+  private void unpack(String release) throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     String archive = "src/test/resources/releases/" + release + ".tar.xz";
     Launched.start(new ProcessBuilder("tar", "xf", archive, "-C", folder.toString()), folder)
@@ -67,7 +118,10 @@ class ReleasedFoldersIT {
             "FAKETIME=%+d".formatted(shiftS),
             "FAKETIME_DONT_FAKE_MONOTONIC=1",
             "FAKETIME_FORCE_MONOTONIC_FIX=0");
+  }
 
+  private void open(String release) throws Throwable {
+    unpack(release);
     try (LiveCluster cluster = up()) {
       assertThat(lumen("shows")).contains(text("encore.id"));
       exportsWhatItDid("first");
@@ -92,8 +146,7 @@ class ReleasedFoldersIT {
   }
 
   private LiveCluster up() throws Exception {
-    LiveCluster cluster =
-        new LiveCluster(folder, Launched.through(clock, folder, "up", "cluster.yaml"));
+    LiveCluster cluster = new LiveCluster(folder, start("up"));
     try {
       cluster.up().awaitOutput("nodes are ready");
     } catch (AssertionError e) {
@@ -177,11 +230,15 @@ class ReleasedFoldersIT {
   }
 
   private String lumen(String command, String... arguments) throws Exception {
+    return start(command, arguments).exitsWith(0);
+  }
+
+  private Launched start(String command, String... arguments) throws IOException {
     Object[] words =
         Stream.of(command.split(" "), new String[] {"cluster.yaml"}, arguments)
             .flatMap(Stream::of)
             .toArray();
-    return Launched.through(clock, folder, words).exitsWith(0);
+    return Launched.through(clock, folder, words);
   }
 
   private String text(String file) throws IOException {

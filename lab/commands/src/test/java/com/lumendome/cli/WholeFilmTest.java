@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.cli.shows.Unpublishing;
+import com.lumendome.cli.shows.Takedown;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -16,10 +16,9 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.FilmCoding;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.showings.PublicShowings;
-import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.Publisher;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
@@ -32,9 +31,6 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -120,23 +116,18 @@ class WholeFilmTest {
   void aShowingThatIsScheduledMeanwhileHoldsUpOnlyItsOwnVersion(boolean isOwn) throws IOException {
     String shown = isOwn ? h264 : store(3, VideoCodec.H264, "e".repeat(64));
     soon(() -> club.lumen(0, "ticket", "encore", "ann"));
-    AtomicBoolean scheduled = new AtomicBoolean();
 
-    try (ControlClient log = new ControlClient(club.cluster());
-        OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
-      Supplier<Optional<List<Showing>>> overtaken =
-          () -> {
-            Optional<List<Showing>> seen = PublicShowings.ask(club.cluster(), operator);
-            if (!scheduled.getAndSet(true)) {
-              club.lumen(0, "showing schedule", shown, "--name=gala", "--in-s=500");
-            }
-            return seen;
-          };
+    try (ControlClient log = new ControlClient(club.cluster())) {
+      Takedown planned = new Takedown(h264, new CatalogueClient(log).resolve(h264).toUnpublish());
+      CatalogueChange change = planned.change(List.of());
+      club.lumen(0, "showing schedule", shown, "--name=gala", "--in-s=500");
+
+      Outcome outcome = change.proposeTo(log).join();
+
       if (isOwn) {
-        assertThatThrownBy(() -> Unpublishing.commit(h264, List.of(), log, overtaken))
-            .hasMessageContaining("are not over: gala");
+        assertThatThrownBy(outcome::orThrow).hasMessageContaining("are not over: gala");
       } else {
-        Unpublishing.commit(h264, List.of(), log, overtaken);
+        outcome.orThrow();
       }
     }
 

@@ -1,9 +1,11 @@
 package com.lumendome.origin;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.Causes;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ChangeId;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
@@ -12,7 +14,6 @@ import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
-import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import com.lumendome.node.tickets.NodeAccess;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Schedules and cancels showings. The storefront may schedule private ones, for its customers. */
 public final class ShowingOffice {
-  public static final String PATH = PublicShowings.PATH;
+  public static final String PATH = "/v1/showings";
   public static final String PRIVATE_PATH = "/v1/private-showings";
 
   /** Waiting players spread their dials over 2 s, and then fill their buffers. */
@@ -143,6 +144,9 @@ public final class ShowingOffice {
           "a lobby lasts %d to %d s, not %d".formatted(LEAST_LOBBY_S, Showing.MAX_LOBBY_S, lobbyS));
     }
     Showings showings = current();
+    if (!unlisted && !access.log().isPastGate()) {
+      throw new HttpError(503, Causes.describe(FormatGate.closedTo("a public showing")));
+    }
     Optional<Showing> earlier = Optional.ofNullable(plan.name).flatMap(showings::named);
     if (unlisted && earlier.isPresent() && repeats(plan, lobbyS, earlier.get())) {
       return earlier.get();

@@ -4,7 +4,6 @@ import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
 import com.lumendome.node.map.MapFeed;
-import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.node.tickets.NodeAccess;
 import com.lumendome.seats.Registrar.Status;
@@ -47,11 +46,7 @@ public final class RegistrarServer {
 
     ControlServer.holdIfInFirstGroup(node)
         .ifPresentOrElse(
-            log -> {
-              AccessUpkeep.installAtRegistrar(node, log);
-              PublicShowings.serveAtMember(node, log);
-            },
-            () -> MapFeed.followOthers(node));
+            log -> AccessUpkeep.installAtRegistrar(node, log), () -> MapFeed.followOthers(node));
 
     NodeAccess.tellWallClock(node);
 

@@ -9,6 +9,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
 import com.lumendome.node.ops.Table;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.tickets.AccessClient;
@@ -100,6 +101,11 @@ public final class ShowingCommand {
       if ((at == null) == (inS == null)) {
         throw new BadInputException("give either --at or --in-s");
       }
+      if (!unlisted) {
+        try (ControlClient log = new ControlClient(origins.cluster())) {
+          log.requirePastGate("a public showing");
+        }
+      }
       // Named here, so that a second origin cannot schedule it a second time.
       String named = Objects.requireNonNullElseGet(name, () -> UUID.randomUUID().toString());
       ShowingOffice.Plan plan =
@@ -120,11 +126,9 @@ public final class ShowingCommand {
   static final class Listing extends Action {
     @Override
     String ask(OriginClient origins, OperatorClient client) throws IOException {
-      BadInputException tooOld = new BadInputException("the origins are too old to have showings");
       Showing[] all =
-          origins.fromAny(
-              "list the showings",
-              tooOld,
+          NodePoll.any(
+              origins.cluster().origins(),
               id -> client.get(id, ShowingOffice.PATH, Showing[].class));
       return table(List.of(all));
     }

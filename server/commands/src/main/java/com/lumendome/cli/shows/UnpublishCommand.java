@@ -9,7 +9,6 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.map.KnownMap;
-import com.lumendome.node.showings.PublicShowings;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
@@ -57,15 +56,10 @@ public final class UnpublishCommand implements Callable<Integer> {
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
       OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
-      Unpublishing unpublishing =
-          Unpublishing.commit(show, look.remnants(), log, () -> PublicShowings.ask(cluster, quick));
-      CatalogueClient.Done done = unpublishing.done();
-      if (!unpublishing.sawShowings() && !done.entries().isEmpty()) {
-        spec.commandLine()
-            .getErr()
-            .println(
-                "lumen: no node says whether the show has showings; see 'lumen showing list' once an origin is back");
-      }
+      log.requirePastGate("unpublishing");
+      Takedown takedown = new Takedown(show, new CatalogueClient(log).resolve(show).toUnpublish());
+      CatalogueClient.Done done =
+          CatalogueClient.Done.of(takedown.change(look.remnants()).proposeTo(log).join());
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
           CompletableFuture.supplyAsync(

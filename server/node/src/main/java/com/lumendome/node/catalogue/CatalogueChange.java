@@ -151,8 +151,17 @@ public sealed interface CatalogueChange {
     }
   }
 
-  /** Takes down a version by its id, or all by their title, with these remnants of them. */
-  record Unpublish(String show, List<Remnant> remnants) implements CatalogueChange {
+  /**
+   * Takes down a version by its id, or all by their title, with these remnants of them.
+   *
+   * @param now by which showings are over. Without it, none is
+   */
+  record Unpublish(String show, List<Remnant> remnants, @Nullable Instant now)
+      implements CatalogueChange {
+    public Unpublish(String show, List<Remnant> remnants) {
+      this(show, remnants, null);
+    }
+
     public Unpublish {
       Json.requirePresent(show, remnants);
     }

@@ -19,6 +19,7 @@ import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.DenialHolder;
 import com.lumendome.node.control.PartKind;
 import com.lumendome.node.http.Json;
+import com.lumendome.node.showings.StrandedShowings;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -387,6 +388,13 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   private List<ShowEntry> unpublish(Unpublish unpublish) {
     List<Remnant> all = new ArrayList<>(unpublish.remnants());
     named(unpublish.show()).forEach(e -> all.add(new Remnant(e.id(), e.title(), List.of())));
+    if (state.isPastGate()) {
+      StrandedShowings.refuse(
+          state,
+          unpublish.show(),
+          all.stream().map(it -> listing(it.id())).toList(),
+          Objects.requireNonNullElse(unpublish.now(), Instant.EPOCH));
+    }
     return all.stream().map(Remnant::id).distinct().map(id -> put(withdraw(id, all, 0))).toList();
   }
 

@@ -33,10 +33,6 @@ public final class PartSet {
     return byName.values().stream().map(Held::part);
   }
 
-  public boolean has(String name) {
-    return byName.containsKey(name);
-  }
-
   /** For empty parts, in a log that release 0.6.1 or an earlier one began. */
   public void beginBeforeGate() {
     gate().beginBeforeGate();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.ControlPart;
 import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.DenialHolder;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * times. It can only be cancelled, which ends them.
  */
 public final class Showings implements ControlPart, DenialHolder {
-  public static final PartKind<Showings> KIND = new PartKind<>("showings", _ -> new Showings());
+  public static final PartKind<Showings> KIND = new PartKind<>("showings", Showings::new);
 
   /** At this many, a new one takes the place of the earliest if that is over, or is refused. */
   static final int MAX = 50_000;
@@ -64,6 +65,12 @@ public final class Showings implements ControlPart, DenialHolder {
   private final NavigableSet<Showing> all = new TreeSet<>(BY_START);
   private final NavigableSet<Showing> listed = new ConcurrentSkipListSet<>(BY_START);
   private final NavigableSet<Showing> unlisted = new ConcurrentSkipListSet<>(BY_START);
+
+  private final ControlView state;
+
+  Showings(ControlView state) {
+    this.state = state;
+  }
 
   public static CompletableFuture<Outcome> schedule(Proposer log, Showing showing, Instant now) {
     return log.propose(KIND, Json.write(new Change(showing, null, now.toEpochMilli(), null)));
@@ -160,6 +167,12 @@ public final class Showings implements ControlPart, DenialHolder {
 
   /** To repeat a request changes nothing, through whichever origin it comes. */
   private void admit(Showing showing, long index, long nowMs) {
+    if (state.isPastGate()
+        && !showing.unlisted()
+        && state.part(ShowCatalogue.KIND).listing(showing.show()).unpublished()) {
+      throw new BadInputException(
+          "nothing was scheduled, since the show has just been unpublished");
+    }
     Showing same = byName.get(showing.name());
     if (same != null) {
       if (!same.equals(

@@ -480,7 +480,7 @@ class TicketJudgeTest {
 
     ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
     log.part(Showings.KIND).save(new DataOutputStream(snapshot));
-    Showings loaded = new Showings();
+    Showings loaded = new MemoryLog().part(Showings.KIND);
     loaded.load(new DataInputStream(new ByteArrayInputStream(snapshot.toByteArray())));
     assertThat(loaded.indexOf(gala)).isEqualTo(index);
   }

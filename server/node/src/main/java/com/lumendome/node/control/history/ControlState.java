@@ -2,7 +2,6 @@ package com.lumendome.node.control.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.control.ControlPart;
 import com.lumendome.node.control.ControlView;
@@ -199,9 +198,6 @@ public final class ControlState implements ControlView {
   /** A change that a part cannot read fails alike on every node, and must not stop them all. */
   private Applied applyToPart(long index, LogChange change) {
     try {
-      if (!parts.has(change.part())) {
-        throw new BadInputException(change.whyRefused());
-      }
       return new Applied(index, false, parts.apply(index, change.part(), change.bytes()));
     } catch (RuntimeException e) {
       return new Applied(index, true, Causes.describe(e).getBytes(UTF_8));

@@ -15,8 +15,6 @@ import java.util.List;
  * @param part empty for the entry with which a leader begins its term, whose bytes name the members
  */
 public record LogChange(long id, long after, String part, byte[] bytes) {
-  private static final String VETO = "veto";
-
   public LogChange {
     Json.requirePresent(part, bytes);
   }
@@ -27,18 +25,5 @@ public record LogChange(long id, long after, String part, byte[] bytes) {
 
   public boolean beginsTerm() {
     return part.isEmpty();
-  }
-
-  /**
-   * What a leader stores in place of a change that it refuses. It spends the id, so no other try
-   * acts later. It names a part that does not exist, which release 0.6.0 refuses too.
-   */
-  public LogChange vetoed(String why) {
-    return new LogChange(id, after, VETO, why.getBytes(UTF_8));
-  }
-
-  /** For a change whose part does not exist. */
-  String whyRefused() {
-    return part.equals(VETO) ? new String(bytes, UTF_8) : "the control state has no such part";
   }
 }

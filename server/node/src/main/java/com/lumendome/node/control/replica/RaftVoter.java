@@ -1,16 +1,12 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.history.Generation;
 import com.lumendome.node.control.history.LogChange;
-import com.lumendome.node.control.history.LogHistory;
 import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.history.LoggedChange;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.control.wire.RaftLetter;
-import com.lumendome.node.showings.ShowingGuard;
 import io.microraft.Ordered;
 import io.microraft.QueryPolicy;
 import io.microraft.RaftConfig;
@@ -33,7 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the Raft library on a {@link LogHost}, from when a member has joined until it steps out. */
@@ -60,8 +55,6 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   private static final String READ = "read";
 
-  private record Proposal(LogChange change, CompletableFuture<ControlState.Applied> answer) {}
-
   private final LogHost host;
   private final RaftStorage storage;
   private final Runnable afterStep;
@@ -69,7 +62,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final ControlState state;
   private final Generation generation;
   private final RaftNode node;
-  private final Map<Long, Proposal> proposed = new HashMap<>();
+  private final Map<Long, CompletableFuture<ControlState.Applied>> proposed = new HashMap<>();
   private final Map<String, Long> reachedMs = new HashMap<>();
   private boolean stopped;
   private long changesWaitUntilMs = Long.MIN_VALUE;
@@ -138,30 +131,14 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   /** A repeat of a change that is still on its way adds no entry. */
   CompletableFuture<ControlState.Applied> propose(LogChange change) {
-    Proposal earlier = proposed.get(change.id());
+    CompletableFuture<ControlState.Applied> earlier = proposed.get(change.id());
     if (earlier != null) {
-      return earlier.answer();
+      return earlier;
     }
-    ShowingGuard guard = new ShowingGuard(state, change);
-    Optional<String> objection = guard.objection();
-    if (objection.isEmpty() && guard.mustWaitFor(pending())) {
-      return CompletableFuture.failedFuture(
-          new LogUnavailableException("it must first commit another change"));
-    }
-    LogChange entry = objection.map(change::vetoed).orElse(change);
-    CompletableFuture<ControlState.Applied> answer = replicate(entry);
-    proposed.put(change.id(), new Proposal(entry, answer));
+    CompletableFuture<ControlState.Applied> answer = replicate(change);
+    proposed.put(change.id(), answer);
     answer.whenComplete((_, _) -> proposed.remove(change.id()));
     return answer;
-  }
-
-  /** The changes that may come between the state and the next proposal. */
-  private Stream<LogChange> pending() {
-    LogHistory history = storage.history();
-    return Stream.concat(
-        history.between(state.at().index(), history.last().index()).stream()
-            .map(LoggedChange::change),
-        proposed.values().stream().map(Proposal::change));
   }
 
   /**

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 class ShowingRaceTest {
   private static final String SHOW = Digest.ZERO.toString();
   private static final CatalogueChange UNPUBLISH =
-      new CatalogueChange.Unpublish("encore", List.of());
+      new CatalogueChange.Unpublish("encore", List.of(), Instant.EPOCH);
 
   private LogWorld world = LogWorld.founded(1);
 
@@ -56,7 +56,7 @@ class ShowingRaceTest {
   }
 
   @Test
-  void aLaterTryOfAVetoedUnpublishingDoesNothing() {
+  void aLaterTryOfARefusedUnpublishingDoesNothing() {
     Proposer unpublisher = lookAfter(publish(SHOW, "encore"));
     world.finish(schedule(SHOW, false)).orThrow();
     Outcome first = world.finish(UNPUBLISH.proposeTo(unpublisher));
@@ -64,7 +64,8 @@ class ShowingRaceTest {
 
     assertThat(world.finish(UNPUBLISH.proposeTo(unpublisher)))
         .isEqualTo(first)
-        .isEqualTo(new Outcome.Refused("nothing was unpublished, since the showing gala is new"));
+        .asString()
+        .contains("are not over: gala");
   }
 
   @Test
