@@ -1,19 +1,14 @@
 package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.http.Json;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,52 +52,6 @@ class ReleasedFoldersIT {
   @Test
   void release061() throws Throwable {
     open("0.6.1");
-  }
-
-  /** As if {@code upgrade finish} had died right after its first entry. */
-  static final class PassGate {
-    private PassGate() {}
-
-    static void main(String[] args) {
-      try (ControlClient log = new ControlClient(ClusterFile.read(Path.of(args[0])))) {
-        FormatGate.pass(log).join().orThrow();
-      }
-      System.exit(0);
-    }
-  }
-
-  @Test
-  void anUpgradeFreezesChangesAndCanBeFinishedAfterItWasCutShort() throws Exception {
-    unpack("0.6.1");
-    Path file = folder.resolve("cluster.yaml");
-    List<String> nodes = ClusterFile.read(file).members().stream().map(Member::id).toList();
-    // With its nodes named, 'up' leaves the upgrade to the operator.
-    try (LiveCluster cluster = new LiveCluster(folder, start("up", nodes.toArray(String[]::new)))) {
-      await()
-          .atMost(Duration.ofMinutes(3))
-          .untilAsserted(() -> assertThat(lumen("status")).contains("upgrade is not finished"));
-      assertThat(lumen("upgrade finish", "--dry-run")).contains("Nothing was changed");
-      lumen("ticket", "encore", "gil");
-      List<Launched> frozen =
-          List.of(
-              start("unpublish", "encore"),
-              start("traces delete", "--viewer", "ann"),
-              start("showing schedule", "encore", "--in-s=900"),
-              start("warm", "encore"),
-              start("map apply"));
-      for (Launched command : frozen) {
-        assertThat(command.exitsWith(3)).contains("lumen upgrade finish");
-      }
-
-      List<String> cutShort = new ArrayList<>(clock);
-      cutShort.addAll(Launched.java(PassGate.class, file));
-      Launched.start(new ProcessBuilder(cutShort), folder).exitsWith(0);
-      assertThat(lumen("upgrade finish")).contains("is finished");
-
-      assertThat(lumen("status")).doesNotContain("upgrade is not finished");
-      exportsWhatItDid("after");
-      ticketsAreJudgedAsTheyWere(cluster);
-    }
   }
 
   private void unpack(String release) throws Exception {

@@ -8,6 +8,7 @@ import com.lumendome.node.config.MapChanges;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.map.MapClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -66,13 +67,13 @@ public final class MapCommand {
   }
 
   @Command(description = "Writes the cluster's nodes into the file.")
-  void pull(@Mixin ClusterArgument clusterFile) throws IOException, InterruptedException {
+  void pull(@Mixin ClusterArgument clusterFile) throws IOException {
     PrintWriter out = spec.commandLine().getOut();
     Path path = clusterFile.path();
     MapInFile file = new MapInFile(path);
     MapEdition latest;
     try (ControlClient log = new ControlClient(file.cluster())) {
-      latest = MapRollOut.committed(log).latest();
+      latest = MapClient.committed(log).latest();
     }
     MapBasis basis = new MapBasis(path);
     if (basis.ageOf(file.cluster(), latest) == MapBasis.Age.CURRENT

@@ -11,10 +11,10 @@ import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.ControlView;
 import com.lumendome.node.http.ClosedPorts;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.node.map.MapClient;
 import com.lumendome.node.map.MapState;
 import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
@@ -32,7 +32,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The steps of applying a file's map: compare, check, commit, and wait for the nodes. */
-public final class MapRollOut implements AutoCloseable {
+final class MapRollOut implements AutoCloseable {
   static final Duration SILENCE = Duration.ofSeconds(5);
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
@@ -51,41 +51,22 @@ public final class MapRollOut implements AutoCloseable {
 
   private MapState.Editions committed;
 
-  MapRollOut(Path file) throws IOException, InterruptedException {
+  MapRollOut(Path file) throws IOException {
     next = new MapInFile(file).asWritten();
     basis = new MapBasis(file);
     log = new ControlClient(next);
     try {
-      committed = committed(log);
+      committed = MapClient.committed(log);
       steps =
           Stream.of(committed.general(), committed.latest())
               .distinct()
               .map(edition -> new MapChanges(next.withMapAsWritten(edition, file), next))
               .toList();
-    } catch (IOException | InterruptedException | RuntimeException e) {
+    } catch (IOException | RuntimeException e) {
       log.close();
       throw e;
     }
     repeats = committed.latest().says(next);
-  }
-
-  /** The log's maps. A registrar founds the first within a moment of the gate. */
-  public static MapState.Editions committed(ControlClient log)
-      throws IOException, InterruptedException {
-    Supplier<MapState.Editions> read =
-        () -> {
-          ControlView state = log.view(MapState.KIND);
-          state.requirePastGate("work on the map");
-          return MapState.in(state);
-        };
-    MapState.Editions editions = read.get();
-    if (!editions.latest().isWhole()) {
-      editions = until(read, it -> it.latest().isWhole());
-    }
-    if (!editions.latest().isWhole()) {
-      throw new IOException("no registrar has founded the cluster's map; see 'lumen status'");
-    }
-    return editions;
   }
 
   List<String> changes() {

@@ -15,10 +15,10 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which map each node says that it runs on. */
-public record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
+record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
   private static final int MOST_NAMED = 12;
 
-  public static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
+  static MapSurvey of(ClusterFile cluster, Predicate<String> asked) {
     List<Member> nodes = cluster.members().stream().filter(it -> asked.test(it.id())).toList();
     try (OperatorClient client = new OperatorClient(cluster, MapRollOut.SILENCE)) {
       return new MapSurvey(
@@ -28,11 +28,6 @@ public record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
 
   List<String> silent() {
     return answers.stream().filter(it -> it.value() == null).map(it -> it.node().id()).toList();
-  }
-
-  /** Whether all that answer run on the same nodes, whatever the version. */
-  public boolean isUnanimous() {
-    return statuses().map(it -> it.map().digest()).distinct().count() <= 1;
   }
 
   private Map<NodeStatus.MapUsed, List<String>> idsByMap() {
@@ -56,7 +51,7 @@ public record MapSurvey(List<NodePoll.Answer<NodeStatus>> answers) {
   }
 
   /** A line for each map. */
-  public String describe() {
+  String describe() {
     return idsByMap().entrySet().stream()
         .map(
             it ->

@@ -1,11 +1,15 @@
 package com.lumendome.cli.upgrade;
 
-import com.lumendome.cli.cluster.MapRollOut;
-import com.lumendome.cli.cluster.MapSurvey;
+import com.lumendome.node.NodeStatus;
 import com.lumendome.node.control.ControlView;
+import com.lumendome.node.map.MapClient;
 import com.lumendome.node.map.MapState;
+import com.lumendome.node.ops.NodePoll;
 import java.io.IOException;
-import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Past the gate a registrar's map becomes everybody's, and the files no longer count. So all must
@@ -22,20 +26,25 @@ final class MapHandOver implements UpgradeStep {
       throw new IOException(
           "the last 'lumen map apply' has not ended. Repeat it with the earlier release's command");
     }
-    MapSurvey survey = MapSurvey.of(upgrade.cluster(), _ -> true);
-    if (!survey.isUnanimous()) {
+    Map<String, List<String>> byDigest = new TreeMap<>();
+    for (NodePoll.Answer<NodeStatus> answer :
+        NodePoll.ask(
+            upgrade.running(), id -> upgrade.nodes().get(id, NodeStatus.PATH, NodeStatus.class))) {
+      NodeStatus status = answer.value();
+      if (status == null) {
+        throw new IOException(answer.failure());
+      }
+      byDigest.computeIfAbsent(status.map().digest(), _ -> new ArrayList<>()).add(status.id());
+    }
+    if (byDigest.size() > 1) {
       throw new IOException(
-          "the nodes run on different maps. Copy one cluster file to all. " + survey.describe());
+          "these nodes run on different maps, so copy one cluster file to all: "
+              + byDigest.values());
     }
   }
 
   @Override
   public void carryOver(UpgradeRun upgrade) throws IOException {
-    try {
-      MapRollOut.committed(upgrade.log());
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException();
-    }
+    MapClient.committed(upgrade.log());
   }
 }

@@ -5,6 +5,8 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.KeptMap;
 import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.NodePoll;
@@ -26,6 +28,8 @@ import org.slf4j.LoggerFactory;
 public final class MapClient {
   private static final Duration SILENCE = Duration.ofSeconds(2);
 
+  private static final Duration FOUNDING_PAUSE = Duration.ofMillis(250);
+  private static final int FOUNDING_LOOKS = 80;
   private static final String NOT_ON_THE_MAP =
       "the cluster's map has no node '%s'. To add one, put it into the file and run 'lumen map apply'";
   private static final Logger LOG = LoggerFactory.getLogger(MapClient.class);
@@ -34,6 +38,19 @@ public final class MapClient {
 
   public static MapState.Editions ask(OperatorClient client, String node) throws IOException {
     return client.get(node, MapFeed.PATH, MapState.Editions.class);
+  }
+
+  /** The log's maps, past the gate. It waits for the first, which a registrar founds at once. */
+  public static MapState.Editions committed(ControlClient log) throws IOException {
+    for (int look = 0; look < FOUNDING_LOOKS; look++) {
+      ControlView state = log.view(MapState.KIND);
+      state.requirePastGate("work on the map");
+      if (MapState.in(state).latest().isWhole()) {
+        return MapState.in(state);
+      }
+      LockSupport.parkNanos(FOUNDING_PAUSE.toNanos());
+    }
+    throw new IOException("no registrar has founded the cluster's map; see 'lumen status'");
   }
 
   /** The map that is to replace {@code held}, or else that. Each turn asks another node. */
