@@ -1,7 +1,7 @@
 # The machines of a site
 
 A site was one process, so a crash or an upgrade sent everybody to another city. Several machines behind one link must never promise more than it carries, while any of them is paused, cut off,
-or restarted on an old cluster file. [Seats](../docs/design/seats.md#the-machines-of-a-site) has the rules that came of this. All runs here were on a machine that other work kept busy.
+or restarted on an old cluster file. Release 0.6 had the rules that came of this, and [fixed shares](fixed-shares.md) replaced them. All runs here were on a machine that other work kept busy.
 
 ## Who divides the link
 

@@ -12,4 +12,6 @@
 
 **Cost.** None measured.
 
-**Test.** `SiblingsViewersTest.oneWhoWaitsWithAPlaceDoesNotTakeTheRoomOfOneWhoIsSilent`.
+**Ended** in 0.7.0 by [fixed shares](../fixed-shares.md). A machine counts only its own room, so no place at a sibling is ever taken for free.
+
+**Test.** `SiblingsViewersTest.aFullMachineTakesAllOfItsFullSiblingsViewers` and `theRoomForASiblingsViewerIsNobodyElses`.

@@ -16,4 +16,6 @@ Floors also grow with `capacity`, to a machine's part of a full site's base laye
 
 **Limit.** With a machine silent and the registrars down at once, the others still have only their floors.
 
-**Test.** `LinkLeaseTest.withoutRegistrarsTheMachinesPoolTheirFloorsEvenFromAColdStart`, `aFloorCarriesItsPartOfALargeCapacity` and `floorsFitBesideALargeOneFromBeforeTheSiteGrew`. The spin model does not have the whole pool; `LinkLeaseChaosTest` plays it.
+**Ended** in 0.7.0 by [fixed shares](../fixed-shares.md), with that limit. A share needs no registrar, and the site admits only what the others carry without one machine.
+
+**Test.** `WholeSiteStoriesTest.aFullSiteSendsEveryBaseLayerBesideADeadMachine`, with and without registrars.

@@ -149,8 +149,12 @@ export class KnownSites {
 
   /** @param {string} address @param {number} nowMs */
   isPoor(address, nowMs) {
-    const { room, failedAtMs, refusedAtMs } = this.#site(address);
-    return (room === 0 && address !== this.#keeper) || nowMs - Math.max(failedAtMs, refusedAtMs) < POOR_MS;
+    return this.isPoorStandby(address, nowMs) || nowMs - this.#site(address).refusedAtMs < POOR_MS;
+  }
+
+  /** A site that has had no place for a newcomer may well have one in a failover. @param {string} address @param {number} nowMs */
+  isPoorStandby(address, nowMs) {
+    return (this.#site(address).room === 0 && address !== this.#keeper) || this.hasFailed(address, nowMs);
   }
 
   /**

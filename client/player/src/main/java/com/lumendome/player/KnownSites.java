@@ -210,9 +210,12 @@ final class KnownSites {
   }
 
   boolean isPoor(String address, long nowUs) {
-    Entry site = entry(address);
-    return (site.room == 0 && !address.equals(keeper))
-        || nowUs - Math.max(site.failedAtUs, site.refusedAtUs) < POOR_US;
+    return isPoorStandby(address, nowUs) || nowUs - entry(address).refusedAtUs < POOR_US;
+  }
+
+  /** A site that has had no place for a newcomer may well have one in a failover. */
+  boolean isPoorStandby(String address, long nowUs) {
+    return (entry(address).room == 0 && !address.equals(keeper)) || hasFailed(address, nowUs);
   }
 
   /** For a player that no site is failing. */

@@ -66,7 +66,7 @@ class MachinesIT {
           .untilAsserted(
               () ->
                   assertThat(InProcess.lumen(file(), 3, "status"))
-                      .contains("64% of the link of s1", "it does not hear s3"));
+                      .contains("50% of the link of s1", "it does not hear s3"));
 
       browser.open(URI.create(dashboard.replace("#", "?site=s1#")));
       browser.awaitText("#machines", "^s1.* viewers, .*s3silent$");
@@ -95,7 +95,7 @@ class MachinesIT {
             .formatted(keys, edges.get("s2"));
   }
 
-  /** Edits the file, and waits until the two machines' slices add up to that link. */
+  /** Edits the file, and waits until the two machines' shares add up to that link. */
   private void shareALinkOf(int mbps) throws IOException {
     String site =
         "id: s1, link_mbps: %d, edges: [{%s}, {%s}]"
@@ -108,18 +108,17 @@ class MachinesIT {
           .ignoreExceptions()
           .untilAsserted(
               () ->
-                  assertThat(leasedRate(client, "s1") + leasedRate(client, "s3"))
+                  assertThat(shareRate(client, "s1") + shareRate(client, "s3"))
                       .isCloseTo(
                           cluster.linkMbpsAt("s1") * 1e6 / 8 * LinkBudget.PAYLOAD_SHARE,
                           withinPercentage(1)));
     }
   }
 
-  private static double leasedRate(OperatorClient client, String edge) throws IOException {
+  private static double shareRate(OperatorClient client, String edge) throws IOException {
     NodeStatus status = client.get(edge, NodeStatus.PATH, NodeStatus.class);
     JsonNode detail = Json.MAPPER.valueToTree(status.detail());
     assertThat(status.problem()).isNull();
-    assertThat(detail.path("link").path("leased").asBoolean()).isTrue();
     return detail.path("link_rate").asDouble();
   }
 

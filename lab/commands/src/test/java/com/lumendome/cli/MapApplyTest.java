@@ -271,41 +271,42 @@ class MapApplyTest {
   }
 
   @Test
-  void aMachineThatHasSharedItsLinkTakesNoneOfItOnAnOldFileAlone() throws IOException {
-    MapText.setSites(machines, layout, PAIR);
-    start(machines, "s1");
-    soon(() -> assertThat(nodes.get("s1").dataFolder().resolve("shares-link")).exists());
+  void aMachineThatHasSharedItsLinkTakesNoneOfItOnAnOldDiskAlone() throws IOException {
+    runOn(LONE, "s1");
+    soon(() -> assertThat(shareOf("s1")).isOne());
     nodes.remove("s1").close();
+    apply(0, PAIR.replace("8000", "8000, capacity: 4000"));
+    stopAll();
 
-    MapText.setSites(machines, layout, LONE);
     start(machines, "s1");
-    // It would have taken the whole link after 0.25 s.
     soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(4));
-    assertThat(hasFloor("s1")).isFalse();
+    assertThat(shareOf("s1")).isZero();
 
     start(machines, "registrar1", "registrar2");
-    soon(() -> assertThat(hasFloor("s1")).isTrue());
+    soon(() -> assertThat(shareOf("s1")).isEqualTo(0.5));
   }
 
   @Test
-  void aMachineRemembersItsDeadSiblingsFloorOverARestart() throws IOException {
+  void aMachineHasItsShareAfterARestartBesideADeadSibling() throws IOException {
     runOn(PAIR, "s1", "s2");
-    soon(() -> assertThat(hasFloor("s1")).isTrue());
-    soon(() -> assertThat(nodes.get("s1").dataFolder().resolve("shares-link")).hasContent("0.36"));
+    soon(() -> assertThat(shareOf("s1")).isEqualTo(0.5));
     nodes.remove("s2").close();
     nodes.remove("s1").close();
 
     start(machines, "s1");
 
-    soon(
-        () ->
-            assertThat(
-                    Json.MAPPER
-                        .valueToTree(statusOf("s1"))
-                        .findParent("has_floor")
-                        .get("share")
-                        .doubleValue())
-                .isBetween(0.63, 0.65));
+    soon(() -> assertThat(shareOf("s1")).isEqualTo(0.5));
+    apply(0, LONE);
+    soon(() -> assertThat(shareOf("s1")).isOne());
+  }
+
+  @Test
+  void validateSaysHowManyViewersASiteServesAfterLosingAMachine() throws IOException {
+    String real = Files.readString(operators).replaceAll("(?m)^byte_scale:.*$", "");
+    Files.writeString(operators, real);
+    MapText.setSites(operators, layout, PAIR.replace("8000", "40"));
+
+    assertThat(InProcess.lumen(operators, 0, "validate")).containsPattern("s1 +8 +12 ");
   }
 
   @Test
@@ -383,8 +384,8 @@ class MapApplyTest {
     return KnownMap.newest(layout, machines).usedSites().orElseThrow();
   }
 
-  private boolean hasFloor(String id) throws IOException {
-    return Json.MAPPER.valueToTree(statusOf(id)).findValue("has_floor").booleanValue();
+  private double shareOf(String id) throws IOException {
+    return Json.MAPPER.valueToTree(statusOf(id).detail()).path("link").path("share").asDouble();
   }
 
   private NodeStatus statusOf(String id) throws IOException {

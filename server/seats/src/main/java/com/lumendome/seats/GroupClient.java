@@ -102,10 +102,6 @@ final class GroupClient {
     return answers.covers(fromUs, untilUs);
   }
 
-  long confirmsMapUntilUs() {
-    return answers.untilUs();
-  }
-
   boolean unreachable(long nowUs) {
     return answers.lapsed(nowUs) && nowUs - startUs > map.leaseUs();
   }

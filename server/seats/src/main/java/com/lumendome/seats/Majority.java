@@ -47,10 +47,6 @@ final class Majority {
     return fromUs >= sinceUs && toUs <= untilUs;
   }
 
-  long untilUs() {
-    return untilUs;
-  }
-
   boolean lapsed(long nowUs) {
     return untilUs < nowUs;
   }

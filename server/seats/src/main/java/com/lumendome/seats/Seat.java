@@ -16,7 +16,7 @@ public final class Seat {
   private static final long RIVAL_FORGOTTEN_US = 800_000;
 
   final long key;
-  long counter;
+  final long counter;
   final long nonce;
 
   final Majority yeses;
@@ -74,13 +74,6 @@ public final class Seat {
         && firstGroup.confirmsMap(fromUs, untilUs);
   }
 
-  /** The length of the longest span from now that it {@link #covers}. */
-  public long leftUs(long nowUs) {
-    return covers(nowUs, nowUs)
-        ? Math.min(yeses.untilUs(), firstGroup.confirmsMapUntilUs()) - nowUs
-        : 0;
-  }
-
   /**
    * The counter of the viewer's newer connection, or -1 if none is known. If that connection is to
    * another site and ends, this claim wins the seat back and the answer returns to -1. A newer
@@ -104,11 +97,6 @@ public final class Seat {
    */
   public void watchedUntil(long untilUs) {
     rankedUntilUs = untilUs;
-  }
-
-  /** For a claim to a link, whose counter may change. The yeses that it has stay good. */
-  public void rankAs(long latest) {
-    counter = latest;
   }
 
   long rank(long nowUs) {

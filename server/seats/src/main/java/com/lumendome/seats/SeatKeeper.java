@@ -54,10 +54,7 @@ public final class SeatKeeper implements PeerMachine {
    */
   public Seat claim(String viewer, long counter, long nonce, long nowUs) {
     long key = SeatMap.keyOf(viewer);
-    return claim(key, map.groupOf(key), counter, nonce, nowUs);
-  }
-
-  private Seat claim(long key, int index, long counter, long nonce, long nowUs) {
+    int index = map.groupOf(key);
     GroupClient group = groups.get(index);
     Seat earlier = group.seatOf(key);
     Majority yeses = new Majority(map.groups().get(index).size());
@@ -72,14 +69,6 @@ public final class SeatKeeper implements PeerMachine {
     }
     group.add(seat, nowUs);
     return seat;
-  }
-
-  /**
-   * Claims the right to divide a site's link among its machines. It is in the first group, which
-   * every grant needs anyway. No viewer's name has a control character.
-   */
-  public Seat claimLink(String ofSite, long nowUs) {
-    return claim(SeatMap.keyOf("\nlink of " + ofSite), 0, 0, 0, nowUs);
   }
 
   private static void end(Seat loser, Seat winner) {

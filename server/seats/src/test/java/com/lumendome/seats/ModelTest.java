@@ -13,7 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Has spin search every state of {@code seats.pml} and {@code slices.pml}. */
+/** Has spin search every state of {@code seats.pml}. */
 class ModelTest {
   @TempDir Path folder;
 
@@ -54,35 +54,8 @@ class ModelTest {
     assertThat(search(broken, "-O0")).contains("assertion violated", "errors: 1");
   }
 
-  @Test
-  void noStateOverbooksTheLinkOfSeveralMachines() throws Exception {
-    assertThat(search("slices.pml", "SOUND", "-O1"))
-        .contains("errors: 0")
-        .doesNotContain("Search not completed", "too small");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "RAISES_FIRST",
-        "TAKES_OLD_LEASES",
-        "TAKES_SAME_ECHO",
-        "TIMED_FROM_ARRIVAL",
-        "OUTLASTS_SEAT",
-        "IGNORES_FLOORS",
-        "OUTLASTS_LENDING",
-        "LENDS_TO_BOTH",
-        "NO_WAIT"
-      })
-  void everyRuleOfTheSlicesIsNeeded(String broken) throws Exception {
-    assertThat(search("slices.pml", broken, "-O1")).contains("assertion violated", "errors: 1");
-  }
-
   private String search(String variant, String optimization) throws Exception {
-    return search("seats.pml", variant, optimization);
-  }
-
-  private String search(String name, String variant, String optimization) throws Exception {
+    String name = "seats.pml";
     if (!shell("command -v spin && command -v gcc && echo found").contains("found")) {
       String reason = "Skipping the seat model: install spin and gcc to check it.";
       System.err.println(reason);

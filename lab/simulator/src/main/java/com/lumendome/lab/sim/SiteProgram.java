@@ -11,7 +11,7 @@ import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.lease.LinkTerms;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.WirePlan;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.lab.link.SharedLink;
@@ -171,11 +171,8 @@ final class SiteProgram implements Program, SiteLog {
         new SiteAssembly(
             config,
             new SiteAssembly.Parts(site, cache.machine(), gossip, () -> viewers),
-            new LinkTerms(spec.machines(), wireBytesPerSecond(), spec.capacity()),
-            surroundings,
-            host,
-            host.clockUs());
-    followEdits(assembly, surroundings, host);
+            surroundings);
+    followShare(site, host);
     SimulatedConditions conditions = world.settings().weather();
     cpu =
         new EdgeCpu(
@@ -190,16 +187,13 @@ final class SiteProgram implements Program, SiteLog {
   }
 
   /** It starts on the map of that moment, and follows the later ones. */
-  private void followEdits(SiteAssembly assembly, SiteSurroundings surroundings, Host host) {
+  private void followShare(Site started, Host host) {
+    started.share(MachineShare.of(spec.machines(), spec.id(), wireBytesPerSecond(), spec.capacity()));
     for (MapEdit edit : world.settings().weather().mapEdits()) {
       if (edit.machine().equals(spec.id())) {
-        LinkTerms terms =
-            new LinkTerms(
-                edit.machines(),
-                wireBytesPerSecond() * edit.linkShare(),
-                edit.capacity(),
-                (int) Math.ceil(spec.capacity() * edit.linkShare()));
-        host.runAt(edit.atUs(), () -> assembly.follow(terms, surroundings));
+        double link = wireBytesPerSecond() * edit.linkShare();
+        MachineShare share = MachineShare.of(edit.machines(), spec.id(), link, edit.capacity());
+        host.runAt(edit.atUs(), () -> started.share(share));
       }
     }
   }

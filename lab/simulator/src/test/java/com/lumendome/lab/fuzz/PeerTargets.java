@@ -3,9 +3,8 @@ package com.lumendome.lab.fuzz;
 import static com.lumendome.lab.fuzz.ViewerTargets.CHUNK;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.lease.LinkLease;
-import com.lumendome.edge.site.lease.LinkTerms;
-import com.lumendome.edge.site.link.LinkDemand;
+import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
@@ -70,44 +69,22 @@ final class PeerTargets {
         new Target("seat-request", requests, input -> seatRequest(requests.getFirst(), input)),
         new Target("seat-reply", replies, PeerTargets::seatReply),
         new Target("claim-list", claimLists(), PeerTargets::claimList),
-        new Target("slice-message", sliceMessages(), PeerTargets::sliceMessage),
+        new Target("sibling-load", List.of(SiblingLoads.encode(-3, 1e6)), PeerTargets::siblingLoad),
         new Target("site-report", List.of(REPORT.encode()), PeerTargets::siteReport),
         new Target("trace-message", traceMessages(), PeerTargets::traceMessage),
         new Target("trace-entry", List.of(ENTRY.encode(), TOMBSTONE.encode()), PeerTargets::entry));
   }
 
+  private static void siblingLoad(byte[] input) {
+    SiblingLoads loads = new SiblingLoads(NOBODY, new NeighborWatch(NOBODY, 0));
+    loads.change(List.of("s2"));
+    loads.receive("s2", input);
+    assertThat(loads.excessViewers()).isNotNegative();
+    assertThat(loads.excessRate(1e6)).isFinite().isNotNegative();
+  }
+
   private static void siteReport(byte[] input) {
     assertThat(SiteReport.decode(input).encode()).isEqualTo(input);
-  }
-
-  /** A machine that has run for long enough to report, and to pool floors. */
-  private static LinkLease machine(String id, Peers peers) {
-    LinkTerms terms = new LinkTerms(new SiteMachines("site", List.of("s1", "s2")), 1e6, 10);
-    LinkLease lease = new LinkLease(id, 1, terms, SEATS, peers, 0);
-    lease.shareFor(0, TICK_US, LinkDemand.NONE, 0);
-    lease.shareFor(READY_US - TICK_US, READY_US, LinkDemand.NONE, READY_US - TICK_US);
-    return lease;
-  }
-
-  /** A report and a lease. */
-  private static List<byte[]> sliceMessages() {
-    List<byte[]> sent = new ArrayList<>();
-    Peers toMachines =
-        (to, message) -> sent.addAll(SEATS.isRegistrar(to) ? List.of() : List.of(message));
-    machine("s2", toMachines);
-    LinkLease keeper = machine("s1", toMachines);
-    keeper.takes("s2", sent.getFirst(), READY_US);
-    keeper.shareFor(READY_US, READY_US + TICK_US, LinkDemand.NONE, READY_US);
-    return List.of(sent.getFirst(), sent.getLast());
-  }
-
-  private static void sliceMessage(byte[] input) {
-    LinkLease lease = machine("s1", NOBODY);
-    lease.takes("s2", input, READY_US);
-    for (long atUs = READY_US; atUs < READY_US + 3 * TICK_US; atUs += TICK_US) {
-      assertThat(lease.shareFor(atUs, atUs + TICK_US, LinkDemand.NONE, atUs).slice())
-          .isBetween(0.0, 1e6);
-    }
   }
 
   private static SeatKeeper keeper(Peers peers) {

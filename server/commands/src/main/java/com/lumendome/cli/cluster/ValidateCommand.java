@@ -2,6 +2,8 @@ package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.edge.site.Thresholds;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import com.lumendome.node.config.ClusterFile;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -79,7 +82,7 @@ public final class ValidateCommand implements Callable<Integer> {
   private static Table sites(ClusterFile cluster) {
     Map<String, SiteSpec> byId =
         cluster.wholeSites().stream().collect(Collectors.toMap(SiteSpec::id, site -> site));
-    Table table = new Table("SITE", "VIEWERS", "DISK HOLDS", "NOTES");
+    Table table = new Table("SITE", "VIEWERS", "AT MOST", "DISK HOLDS", "NOTES");
     for (SiteSpec site : cluster.wholeSites()) {
       List<SiteSpec> neighbors =
           site.neighbors().stream().map(id -> Objects.requireNonNull(byId.get(id))).toList();
@@ -93,10 +96,25 @@ public final class ValidateCommand implements Callable<Integer> {
       table.row(
           site.id(),
           String.valueOf(site.viewers()),
+          mostViewers(cluster, edges),
           (long) minutes + " min",
           String.join("; ", notes));
     }
     return table;
+  }
+
+  /** Of the usual show, and so few that the site can serve them after losing any one machine. */
+  private static String mostViewers(ClusterFile cluster, List<String> edges) {
+    boolean besideOthers = cluster.sites().size() > edges.size();
+    try {
+      ToIntFunction<String> most =
+          id ->
+              Thresholds.of(MachineShare.of(cluster, id))
+                  .mostViewers(cluster.bitratesAt(id), besideOthers);
+      return String.valueOf(edges.stream().mapToInt(most).sum());
+    } catch (BadInputException isAmongTheMistakes) {
+      return "0";
+    }
   }
 
   /** Takes the site and its neighbors to be equally full. */

@@ -27,9 +27,8 @@ import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.lease.LinkLease;
-import com.lumendome.edge.site.lease.LinkStatus;
-import com.lumendome.edge.site.lease.LinkTerms;
+import com.lumendome.edge.site.link.LinkStatus;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.viewings.SiteInsight;
 import com.lumendome.edge.viewings.ViewingDesk;
@@ -43,6 +42,7 @@ import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.node.keys.FirstRegistrars;
@@ -62,7 +62,7 @@ public final class EdgeServer {
   private final FeedingWire feeding;
   private final SiteDriver driver;
   private final SiteAssembly assembly;
-  private final LinkLease link;
+  private final ShareFollower share;
   private final Drain drain;
   private final ViewerMeters meters;
   private final long grantsFromUs;
@@ -78,8 +78,8 @@ public final class EdgeServer {
       throws IOException {
     this.node = node;
     FirstRegistrars.checkAtSite(node.cluster(), node.id());
+    check(node.cluster(), node.id());
     SitePlan plan = new SitePlan(node.cluster(), node.id());
-    LinkTerms terms = plan.linkTerms();
     SiteConfig config = plan.config();
     WriteDispatcher outbox = new WriteDispatcher(config.wireBytesPerSecond());
     // Claimed first, since a cache evicts as soon as it has opened, and the folder may be
@@ -113,25 +113,25 @@ public final class EdgeServer {
             shards,
             record,
             node.metrics());
+    driver.site().share(MachineShare.NONE);
     meters = new ViewerMeters(node.metrics());
     FrontDoor door = new FrontDoor(node);
     assembly =
         new SiteAssembly(
             config,
             new SiteAssembly.Parts(driver.site(), cache, door.gossip(), meters.connections::get),
-            terms,
-            plan.surroundings(),
-            node.peers(),
-            startUs);
-    link = assembly.link();
+            plan.surroundings());
     EdgeMemory memory = EdgeMemory.ofThisProcess(node.cluster(), node.id());
     node.own(
         new HeapTarget(
             () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     NodeAccess access = NodeAccess.install(node);
-    JoinGate gate = node.own(new JoinGate(node, access.log()));
-    link.waitFor(gate::mustHear);
-    new SharedLinkMark(node, link).keepTrue();
+    share =
+        new ShareFollower(
+            node.id(),
+            access.log(),
+            node::cluster,
+            latest -> node.loop().execute(_ -> driver.site().share(latest)));
     door.findShowsWith(
         title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));
 
@@ -180,8 +180,8 @@ public final class EdgeServer {
         });
     node.start();
     node.loop().start(assembly.machine(driver), LinkBudget.TICK_US);
-    gate.openOnce(() -> node.loop().call(nowUs -> linkStatus(nowUs).hasFloor()));
-    node.own(new SiteHealth(node, driver.site(), this::linkStatus, access));
+    share.start();
+    node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(
             () -> node.loop().call(_ -> driver.site().steeringPartners()), node.metrics()));
@@ -190,7 +190,7 @@ public final class EdgeServer {
   /** Refuses the settings with which this site would not start. */
   public static void check(ClusterFile cluster, String site) {
     SitePlan plan = new SitePlan(cluster, site);
-    plan.linkTerms();
+    MachineShare.of(cluster, site);
     plan.config();
   }
 
@@ -211,8 +211,8 @@ public final class EdgeServer {
     useSources(cluster);
     SitePlan plan = new SitePlan(cluster, node.id());
     SiteSurroundings surroundings = plan.surroundings();
-    LinkTerms terms = plan.linkTerms();
-    node.loop().execute(_ -> assembly.follow(terms, surroundings));
+    node.loop().execute(_ -> assembly.follow(surroundings));
+    share.update();
   }
 
   private void useSources(ClusterFile cluster) {
@@ -234,15 +234,18 @@ public final class EdgeServer {
             counted("lumen.cache.link.out.bytes"));
     return await(
         node.loop()
-            .call(nowUs -> driver.status(linkStatus(nowUs), meters, fill, viewings.totals())));
+            .call(_ -> driver.status(linkStatus(), meters, fill, viewings.totals())));
   }
 
   private long counted(String counter) {
     return (long) node.metrics().counter(counter).count();
   }
 
-  private LinkStatus linkStatus(long nowUs) {
-    return link.status(driver.site().linkShare(), nowUs);
+  private LinkStatus linkStatus() {
+    ClusterFile cluster = node.cluster();
+    SiteMachines machines = cluster.site(node.id()).machines();
+    double part = driver.site().share().rate() * 8 / 1e6 / cluster.linkMbpsAt(node.id());
+    return new LinkStatus(machines.site(), machines.count(), part, driver.site().silentSiblings());
   }
 
   private Optional<String> problem(ControlLog log) {
@@ -252,12 +255,11 @@ public final class EdgeServer {
     if (MachineLoop.nowUs() < grantsFromUs) {
       return Optional.of("it grants nothing for one seat length after it starts");
     }
-    if (!await(node.loop().call(this::linkStatus)).hasFloor()) {
-      return Optional.of(
-          "the other machines of its site have yet to give it a part of the link; take any that is gone for good out of the map");
-    }
     if (tickets.isCatchingUp()) {
       return Optional.of("it is catching up with the control log");
+    }
+    if (await(node.loop().call(_ -> driver.site().share())).rate() == 0) {
+      return Optional.of("no confirmed map has given it a part of the link; repeat 'lumen map apply'");
     }
     if (log.followsLeader() && !await(node.loop().call(_ -> driver.site().hasHeardRegistrars()))) {
       return Optional.of("the first registrars are running, but it has yet to reach them");

@@ -3,8 +3,6 @@ package com.lumendome.edge.server;
 import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
-import com.lumendome.edge.site.lease.LinkLease;
-import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.node.fleet.FleetGossip;
@@ -25,18 +23,10 @@ public final class SiteAssembly {
   public record Parts(Site site, SiteCache cache, FleetGossip gossip, IntSupplier viewers) {}
 
   private final Parts parts;
-  private final LinkLease link;
 
   public SiteAssembly(
-      SiteConfig config,
-      Parts parts,
-      LinkTerms terms,
-      SiteSurroundings surroundings,
-      Peers peers,
-      long nowUs) {
+SiteConfig config, Parts parts, SiteSurroundings surroundings) {
     this.parts = parts;
-    link = new LinkLease(config.id(), config.incarnation(), terms, config.seats(), peers, nowUs);
-    parts.site.useLink(link);
     surroundings.tell(parts.site);
     parts.cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, parts.viewers.getAsInt()));
     parts.cache.useSharesOnDisk(parts.gossip::baseShareOnDisk);
@@ -55,12 +45,7 @@ public final class SiteAssembly {
   }
 
   /** On the site's thread, when the map has changed. */
-  public void follow(LinkTerms terms, SiteSurroundings surroundings) {
+  public void follow(SiteSurroundings surroundings) {
     surroundings.tell(parts.site);
-    link.follow(terms);
-  }
-
-  LinkLease link() {
-    return link;
   }
 }

@@ -4,7 +4,6 @@ import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.SiteConfig;
-import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.node.EdgeMemory;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.SiteSpec;
@@ -44,14 +43,6 @@ record SitePlan(ClusterFile cluster, String id) {
         neighborUrls(),
         SeatMap.of(cluster),
         cluster.traceIds());
-  }
-
-  LinkTerms linkTerms() {
-    return new LinkTerms(
-        spec().machines(),
-        linkBytesPerSecond(),
-        spec().viewers(),
-        SiteSpec.viewersFor(spec().linkMbps()));
   }
 
   CacheLimits cacheLimits() {

@@ -1,13 +1,10 @@
 package com.lumendome.edge.site;
 
-import static com.lumendome.edge.site.link.LinkShare.MAX_BASE_SHARE;
-
-import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.AdmissionState;
@@ -15,19 +12,17 @@ import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.MediaSession;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
-import com.lumendome.node.config.SiteSpec;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.ArrayList;
-import java.util.DoubleSummaryStatistics;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Whom a site takes. Past its capacity, the need that a viewer states counts only as far as the
- * neighbors' own reports bear it out. See journal/viewers-claims.md.
+ * Whom a machine takes: each need that a viewer states has one of the {@link Thresholds}. A need
+ * that the neighbors' reports do not bear out gets little more than the base layer. See
+ * journal/admission-by-thresholds.md.
  */
 final class Admission {
 
@@ -61,37 +56,19 @@ final class Admission {
   /** So a few of their places may stay booked until the next review. */
   private static final int UNCOUNTED_ONE_IN = 200;
 
-  /** By then a machine has the reports that its siblings sent after it admitted a viewer. */
-  private static final long CONTEST_US = 2 * LinkBudget.TICK_US;
-
-  private final String self;
   private final Roster roster;
   private final NeighborWatch watch;
+  private final SiblingLoads siblings;
   private final Capacity figure;
   private final CpuGovernor cpu;
   private final ShardRunner runner;
   private final double usualBaseRate;
-  private final RecentGrowth growth = new RecentGrowth();
-  private int capacity;
-  private int reserve;
-  private int maxUnconfirmed;
-  private double maxBaseRate;
+  private Thresholds limits = Thresholds.of(MachineShare.NONE);
 
-  /** A site's machines admit against its one capacity, so the others' viewers count here too. */
-  private int elsewhere;
-
-  private SiblingPlaces.Count atSiblings = SiblingPlaces.Count.NONE;
-
-  /** It has no lease, so a silent sibling may have one, and be giving all the free room away. */
+  /** It is cut off, so its viewers leave for a sibling that cannot tell it so. */
   private boolean parted;
 
-  /** The part of {@link #maxBaseRate} that silent siblings may be using. A failover may take it. */
-  private double unheardBaseRate;
-
-  private int machines;
-
-  private int residents;
-  private int displaced;
+  private int counted;
   private int stranded;
   private int unconfirmed;
   private int guests;
@@ -124,46 +101,35 @@ final class Admission {
       SiteConfig config,
       Roster roster,
       NeighborWatch watch,
+      SiblingLoads siblings,
       Capacity figure,
       CpuGovernor cpu,
       ShardRunner runner) {
-    self = config.id();
     this.runner = runner;
     this.figure = figure;
     this.cpu = cpu;
     this.roster = roster;
     this.watch = watch;
+    this.siblings = siblings;
     usualBaseRate = BaseRates.nominal(config.usualShow());
-    resize(LinkShare.whole(config.wireBytesPerSecond(), config.capacity()), atSiblings);
+  }
+
+  void resize(MachineShare share) {
+    limits = Thresholds.of(share);
   }
 
   /** Call it at each tick. */
-  void resize(LinkShare share, SiblingPlaces.Count places) {
-    growth.tick(roster.size() - guests, baseRate);
-    double link = share.link() * LinkBudget.PAYLOAD_SHARE;
-    capacity = share.capacity();
-    machines = share.machines();
-    elsewhere = share.elsewhere().viewers();
-    reserve = (int) Math.round(capacity * SiteSpec.FAILOVER_RESERVE);
-    maxBaseRate = link * MAX_BASE_SHARE - share.elsewhere().baseBytesPerSecond();
-    atSiblings = places;
-    parted = !share.leased() && !share.silentFloors().isEmpty();
-    double beyondSlice = maxBaseRate - share.slice() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE;
-    unheardBaseRate = Math.max(places.beyondFloors(), parted ? beyondSlice : 0);
-    double spare = link / usualBaseRate - capacity;
-    maxUnconfirmed = Math.max(1, (int) Math.ceil(spare * UNCONFIRMED_SHARE / machines));
+  void reachesRegistrars(boolean reaches) {
+    parted = !reaches && siblings.anyIsSilent();
   }
 
-  /**
-   * Viewers who are about to leave for a sibling of 0.6.0 must not take up their own room there.
-   */
-  LinkDemand demandAt(double price, boolean losingThem, Stream<Session> keptFor) {
-    DoubleSummaryStatistics keptRates =
-        keptFor.mapToDouble(it -> it.place().baseBytesPerSecond).summaryStatistics();
-    return new LinkDemand(
-        losingThem ? 0 : Math.max(0, roster.size() - guests) + (int) keptRates.getCount(),
-        Math.max(0, baseRate) + keptRates.getSum(),
-        price);
+  boolean isParted() {
+    return parted;
+  }
+
+  /** Tells the siblings how full this machine is, with so many places kept for absent viewers. */
+  void tellSiblings(int keptPlaces, double keptRate) {
+    siblings.tell(limits.places() - own() - keptPlaces, Math.max(0, baseRate + keptRate));
   }
 
   /**
@@ -181,96 +147,41 @@ final class Admission {
     return place;
   }
 
-  /**
-   * Gives a viewer the place that the site holds for it, on its old ground. It needs no vacancy,
-   * but only room beside the base layers in use, which a failover or a silent machine may have
-   * taken.
-   *
-   * @param moves whether it leaves an idle connection at a sibling, as others may with it. To
-   *     anybody else those are no room, since their viewers may play on
-   */
-  boolean readmit(AdmissionState held, boolean moves) {
-    double rate = held.baseBytesPerSecond;
-    double theirs = Math.min(siblingsTurns(rate), atSiblings.unheard().baseRate());
-    double unused = (moves ? atSiblings.idle() : atSiblings.kept()).baseRate();
-    if (isOverworked() || !fits(rate + theirs - unused)) {
-      return false;
-    }
-    book(held);
-    return true;
-  }
-
-  /** Where there is no room, a failover makes its own. */
-  boolean siblingsMayHaveTakenRoom(double rate) {
-    return fits(rate) && !fits(rate + siblingsTurns(rate));
-  }
-
-  private double siblingsTurns(double rate) {
-    return siblingsTurns(growth.ofBaseRate(baseRate), rate);
-  }
-
-  /**
-   * What the siblings may have taken before this machine's next turn. The machines deal the free
-   * room out by their ids, so together they take no more than there is, even before they hear of
-   * each other's viewers.
-   */
-  private double siblingsTurns(double ownGrowth, double each) {
-    return machines == 1 ? 0 : (machines - 1) * ownGrowth + watch.siblingsBefore(self) * each;
-  }
-
-  /** Whether it takes nobody for now, however many places it has. */
-  boolean isOverworked() {
-    return cpu.full()
-        || (others() >= capacity + reserve && unserved >= Math.max(MIN_UNSERVED, capacity / 2));
-  }
-
-  /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
-  boolean hasPlaces(int viewers, double rate) {
-    return !isOverworked()
-        && (hasVacancies(viewers, rate)
-            || (fitsBesideReserve(rate)
-                && (!watch.roomForNewcomers() || unconfirmed + viewers <= mostUnconfirmed())));
-  }
-
-  /** Whether viewers may be waiting at another machine of the site. */
-  boolean isFullWithSiblings() {
-    return machines > 1 && !hasPlaces(1, usualBaseRate);
-  }
-
-  private long mostUnconfirmed() {
-    return Math.max(maxUnconfirmed, watch.unprovenCapacity() - atSiblings.unconfirmed());
-  }
-
   private @Nullable AdmissionState place(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
-    if (!draining && hasVacancies(1, rate) && !(parted && need == Need.NEWCOMER)) {
-      AdmissionState place = new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs);
-      if (need == Need.NEWCOMER
-          && ownRoom() <= siblingsTurns(growth.ofViewers(roster.size() - guests), 1)) {
-        place.contestUntil(nowUs + CONTEST_US);
-      }
-      return book(place);
+    if (!draining && hasVacancies(1, rate)) {
+      return book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs));
     }
-    if (need == Need.NEWCOMER
-        || (draining && (need == Need.DISPLACED || watch.servedByDrainingSite(viewer)))) {
+    if (draining && (need != Need.LAST_RESORT || watch.servedByDrainingSite(viewer))) {
       return null;
     }
     List<String> lateSites = watch.lateSitesOf(viewer);
     Ground ground = groundOf(lateSites, !watch.roomForNewcomers());
-    boolean lastResort = need == Need.LAST_RESORT;
-    boolean inReserve = others() < capacity + reserve;
-    boolean admitted =
-        switch (ground) {
-          case RESIDENT, DISPLACED -> (lastResort || room() > 0) && makeRoom(rate);
-          case GUEST -> false;
-          case STRANDED -> (lastResort || inReserve) && fitsBesideReserve(rate);
-          // A crash shows in the reports a little later than its first viewers come.
-          case UNCONFIRMED ->
-              (lastResort || (inReserve && !lateSites.isEmpty()))
-                  && unconfirmed < mostUnconfirmed()
-                  && fitsBesideReserve(rate);
-        };
+    boolean admitted;
+    if (lateSites.stream().anyMatch(siblings.ids()::contains)) {
+      // It adds nothing to the site. A crash shows in the reports later than its first viewers come.
+      admitted = need == Need.NEWCOMER ? own() < limits.places() && fits(rate) : makeRoom(rate);
+    } else if (need == Need.NEWCOMER || (need == Need.DISPLACED && !hasReserveFor(ground))) {
+      admitted = false;
+    } else if (ground == Ground.DISPLACED) {
+      admitted = makeRoom(rate);
+    } else {
+      admitted =
+          fitsBesideReserve(rate, rate)
+              && (ground == Ground.STRANDED
+                  || (unconfirmed < mostUnconfirmed()
+                      && (need == Need.LAST_RESORT || !lateSites.isEmpty())));
+    }
     return admitted ? book(new AdmissionState(ground, lateSites, rate, nowUs)) : null;
+  }
+
+  /** Gives a viewer the place that was kept for it, unless a failover has taken the room. */
+  boolean readmit(AdmissionState held) {
+    if (isOverworked() || !fits(held.baseBytesPerSecond)) {
+      return false;
+    }
+    book(held);
+    return true;
   }
 
   /** Null if its base layer would reach into the room for the site's own viewers or a failover. */
@@ -280,61 +191,110 @@ final class Admission {
         : null;
   }
 
-  /** For one of the site's own viewers that steering moves. For a moment it is counted twice. */
+  /** For one of the site's own viewers that steering moves. */
   @Nullable AdmissionState admitFromSibling(double rate, long nowUs) {
-    return !isOverworked() && !overloaded() && fits(rate)
+    return !isOverworked() && reserveLeft() > 0 && fits(rate)
         ? book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs))
         : null;
+  }
+
+  /** Call it before a welcome, with a better figure for the base layer. False if that is too much. */
+  boolean confirm(AdmissionState place, double rate) {
+    double more = rate - place.baseBytesPerSecond;
+    boolean isNew = place.lateSites.isEmpty();
+    if (more > 0 && !(isNew ? fitsBesideSibling(more, rate) : fits(more))) {
+      return false;
+    }
+    baseRate += more;
+    place.baseBytesPerSecond = rate;
+    return true;
+  }
+
+  /** Whether it takes nobody for now, however many places it has. */
+  boolean isOverworked() {
+    return cpu.full()
+        || (own() >= limits.places() + limits.reserve()
+            && unserved >= Math.max(MIN_UNSERVED, limits.places() / 2));
+  }
+
+  /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
+  boolean hasPlaces(int viewers, double rate) {
+    return !isOverworked()
+        && (hasVacancies(viewers, rate)
+            || (fitsBesideReserve(rate, each(viewers, rate))
+                && (!watch.roomForNewcomers() || unconfirmed + viewers <= mostUnconfirmed())));
   }
 
   /** How many guests fit in all. */
   int guestLimit() {
     double more = Math.floor((baseRateForGuests() - guestsBaseRate) / usualBaseRate);
-    return (int) Math.clamp(guests + more, 0, Math.ceilDiv(capacity, machines));
+    return (int) Math.clamp(guests + more, 0, limits.places());
   }
 
-  /** How many more newcomers fit. Guests count against none of the site's limits. */
-  int ownRoom() {
-    return capacity - others() - atSiblings.unheard().viewers();
+  /** How many more newcomers fit. Guests take no places. */
+  int vacancies() {
+    long free = limits.places() - own() - siblings.excessViewers();
+    return (int) Math.clamp(free, Integer.MIN_VALUE, parted || siblings.areUnknown() ? 0 : limits.places());
+  }
+
+  /** How many more displaced viewers fit. A troubled sibling's need no places. */
+  int room() {
+    if (cpu.full()) {
+      return 0;
+    }
+    int byRate = (int) Math.floor((limits.baseRate() - baseRate) / usualBaseRate);
+    return watch.anyInTrouble(siblings.ids()) ? byRate : Math.min(reserveLeft(), byRate);
+  }
+
+  boolean overloaded() {
+    return own() - siblings.freePlaces() > limits.places() + limits.reserve()
+        && !watch.anyInTrouble(siblings.ids());
+  }
+
+  Offer offer() {
+    return new Offer(roomOffered(), room(), limits.places());
+  }
+
+  private Room roomOffered() {
+    if (cpu.full() || !fits(usualBaseRate)) {
+      return Room.NOBODY;
+    }
+    return hasVacancies(1, usualBaseRate) && spares(usualBaseRate)
+        ? Room.NEWCOMERS
+        : Room.DISPLACED;
   }
 
   /**
-   * Call it before a welcome, with a better figure for the base layer. False if that does not fit,
-   * or a sibling has given the place away.
+   * Whether the site can afford one more newcomer at present. One that is short of CPU may be
+   * turning its own away, and two such sites must not send them to each other.
    */
-  boolean confirm(AdmissionState place, double rate) {
-    double more = rate - place.baseBytesPerSecond;
-    if ((more > 0 && !fits(more)) || (!place.isFirm() && ownRoom() < 0)) {
-      return false;
-    }
-    place.makeFirm();
-    baseRate += more;
-    place.baseBytesPerSecond = rate;
-    return true;
+  private boolean spares(double rate) {
+    return switch (figure.limit()) {
+      case LINK, SOURCES -> true;
+      case CPU -> false;
+      case NETWORK -> baseRate + rate <= figure.bytesPerSecond() * Thresholds.MAX_BASE_SHARE;
+    };
   }
 
   /**
    * Counts the places anew if somebody has left, or it is time, and moves each to its best ground.
    */
   void review(long nowUs) {
-    int uncounted =
-        Math.abs(residents + displaced + stranded + unconfirmed + guests - roster.size());
     int tolerated = roster.size() > MOST_RECOUNTED ? roster.size() / UNCOUNTED_ONE_IN : 0;
-    if (nowUs < reviewAtUs && uncounted <= tolerated) {
+    if (nowUs < reviewAtUs && Math.abs(counted - roster.size()) <= tolerated) {
       return;
     }
     reviewAtUs = nowUs + REVIEW_EVERY_US;
     boolean nowhereElse = !watch.roomForNewcomers();
     List<Count> counts = runner.inParts(roster.sessions(), part -> Count.of(part, nowUs));
-    residents = counts.stream().mapToInt(Count::residents).sum();
-    displaced = 0;
+    counted = counts.stream().mapToInt(Count::residents).sum();
     stranded = 0;
     unconfirmed = 0;
     guests = 0;
     unserved = counts.stream().mapToInt(Count::unserved).sum();
     guestsBaseRate = 0;
     baseRate = counts.stream().mapToDouble(Count::residentsBaseRate).sum();
-    int vacancies = capacity - elsewhere - residents;
+    long vacancies = limits.places() + siblings.freePlaces() - counted;
     for (Count count : counts) {
       for (Session session : count.others) {
         AdmissionState place = session.place();
@@ -348,33 +308,6 @@ final class Admission {
         unserved += isUnserved(session, place, nowUs) ? 1 : 0;
       }
     }
-  }
-
-  /** How many more displaced viewers fit before overload. No other kind uses this room up. */
-  int room() {
-    if (cpu.full()) {
-      return 0;
-    }
-    int byCount =
-        capacity + reserve - elsewhere - residents - displaced + atSiblings.idle().viewers();
-    double free = maxBaseRate - baseRate + atSiblings.idle().baseRate();
-    return (int) Math.min(byCount, Math.floor(free / usualBaseRate));
-  }
-
-  boolean overloaded() {
-    return others() - atSiblings.idle().viewers() > capacity + reserve;
-  }
-
-  Offer offer() {
-    return new Offer(
-        roomOffered(), Math.ceilDiv(room(), machines), Math.ceilDiv(capacity, machines));
-  }
-
-  private Room roomOffered() {
-    if (cpu.full() || !fits(usualBaseRate)) {
-      return Room.NOBODY;
-    }
-    return ownRoom() > 0 && spares(usualBaseRate) ? Room.NEWCOMERS : Room.DISPLACED;
   }
 
   private Ground groundOf(List<String> lateSites, boolean nowhereElse) {
@@ -404,58 +337,81 @@ final class Admission {
   }
 
   private AdmissionState book(AdmissionState place) {
+    counted++;
     baseRate += place.baseBytesPerSecond;
-    residents += place.ground == Ground.RESIDENT ? 1 : 0;
-    displaced += place.ground == Ground.DISPLACED ? 1 : 0;
     stranded += place.ground == Ground.STRANDED ? 1 : 0;
     unconfirmed += place.ground == Ground.UNCONFIRMED ? 1 : 0;
     guests += place.ground == Ground.GUEST ? 1 : 0;
     guestsBaseRate += place.ground == Ground.GUEST ? place.baseBytesPerSecond : 0;
     place.baseOnly =
         place.ground == Ground.UNCONFIRMED
-            && unconfirmed > Math.ceil(capacity * UNCONFIRMED_SHARP_SHARE / machines);
+            && unconfirmed > Math.ceil(limits.places() * UNCONFIRMED_SHARP_SHARE);
     return place;
   }
 
   /** The viewers that are not guests. It is low by those that left since the last review. */
-  private int others() {
-    return elsewhere + roster.size() - guests;
+  private int own() {
+    return roster.size() - guests;
+  }
+
+  /** Only viewers from a machine in trouble use it up. */
+  private int reserveLeft() {
+    return limits.places() + limits.reserve() - own() + stranded + unconfirmed;
+  }
+
+  private boolean hasReserveFor(Ground ground) {
+    return reserveLeft() > (ground == Ground.DISPLACED ? 0 : stranded + unconfirmed);
+  }
+
+  private long mostUnconfirmed() {
+    double spare = limits.baseRate() / Thresholds.MAX_BASE_SHARE / usualBaseRate - limits.places();
+    long plausible = Math.ceilDiv(watch.unprovenCapacity(), siblings.machinesInTouch());
+    return Math.max(Math.max(1, (long) Math.ceil(spare * UNCONFIRMED_SHARE)), plausible);
   }
 
   private double baseRateForGuests() {
-    double own = baseRate - guestsBaseRate + Math.max(0, capacity - others()) * usualBaseRate;
-    return maxBaseRate - own - reserve * usualBaseRate;
-  }
-
-  /**
-   * Whether the site can afford one more newcomer at present. One that is short of CPU may be
-   * turning its own away, and two such sites must not send them to each other.
-   */
-  private boolean spares(double rate) {
-    return switch (figure.limit()) {
-      case LINK, SOURCES -> true;
-      case CPU -> false;
-      case NETWORK -> baseRate + rate <= figure.bytesPerSecond() * MAX_BASE_SHARE;
-    };
+    double own = baseRate - guestsBaseRate + Math.max(0, limits.places() - own()) * usualBaseRate;
+    return Math.min(rateBesideSiblings(usualBaseRate), limits.baseRate() - reserveRate()) - own;
   }
 
   private boolean hasVacancies(int viewers, double rate) {
-    return viewers <= ownRoom() && fits(rate + unheardBaseRate);
+    return viewers <= vacancies() && fitsBesideSibling(rate, each(viewers, rate));
   }
 
   private boolean fits(double rate) {
-    return baseRate + rate <= maxBaseRate;
+    return baseRate + rate <= limits.baseRate();
   }
 
-  /** The last of the link is kept for a failover, if there is a site that could fail. */
-  private boolean fitsBesideReserve(double rate) {
-    return fits(rate + unheardBaseRate + (watch.any() ? reserve * usualBaseRate : 0));
+  private double each(int viewers, double rate) {
+    return viewers == 0 ? usualBaseRate : rate / viewers;
+  }
+
+  private boolean fitsBesideSibling(double rate, double each) {
+    return baseRate + rate <= rateBesideSiblings(each);
+  }
+
+  /** The last of the rate is kept for one failure: a sibling's, or another site's. */
+  private boolean fitsBesideReserve(double rate, double each) {
+    return fitsBesideSibling(rate, each) && fits(rate + (watch.anyOtherSite() ? reserveRate() : 0));
+  }
+
+  private double reserveRate() {
+    return limits.reserve() * usualBaseRate;
+  }
+
+  /** Leaves room for a lost sibling's viewers, and counts what the siblings hold past their part. */
+  private double rateBesideSiblings(double each) {
+    double survivable = limits.survivableRate(each);
+    double most =
+        siblings.anyIsSilent() ? limits.rateBeside(siblings.rateOfTheSilent(), each) : survivable;
+    return siblings.areUnknown() ? 0 : most - siblings.excessRate(survivable);
   }
 
   private boolean makeRoom(double rate) {
     if (!fits(rate) && unconfirmed > 0) {
       for (Session session : roster.sessions().reversed()) {
         if (!fits(rate) && session.place().ground == Ground.UNCONFIRMED) {
+          counted--;
           unconfirmed--;
           baseRate -= session.place().baseBytesPerSecond;
           roster.dismiss(session, Goodbye.of(Reason.FULL, "a failover needs this viewer's place"));

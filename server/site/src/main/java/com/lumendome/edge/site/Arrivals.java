@@ -1,6 +1,5 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.PlaceList.Use;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.session.AdmissionState;
@@ -31,7 +30,6 @@ final class Arrivals {
   private final Roster roster;
   private final Admission admission;
   private final WaitingLine line;
-  private final SiblingPlaces siblings;
   private final BaseRates baseRates;
   private final Steering steering;
   private final Standbys standbys;
@@ -45,7 +43,6 @@ final class Arrivals {
       Roster roster,
       Admission admission,
       WaitingLine line,
-      SiblingPlaces siblings,
       BaseRates baseRates,
       Steering steering,
       Standbys standbys,
@@ -56,7 +53,6 @@ final class Arrivals {
     this.roster = roster;
     this.admission = admission;
     this.line = line;
-    this.siblings = siblings;
     this.baseRates = baseRates;
     this.steering = steering;
     this.standbys = standbys;
@@ -87,7 +83,7 @@ final class Arrivals {
   /** Call it at each tick, until the show is here and the session has its stream. */
   void welcome(Session session, long nowUs) {
     TileSource.Show show = ports.library().show(session.show);
-    if (show != null && !session.place().isContested(nowUs)) {
+    if (show != null) {
       if (!admission.confirm(session.place(), baseRates.of(session.show))) {
         refuse(session, nowUs);
         return;
@@ -121,20 +117,15 @@ final class Arrivals {
 
   private void admit(Session session, boolean draining, long nowUs) {
     double rate = baseRates.of(session.show);
-    AdmissionState held = draining ? null : placeHeldFor(session, rate, nowUs);
-    AdmissionState place =
-        held != null
-                && admission.readmit(held, siblings.isAtHeardSibling(session.viewerKey, Use.IDLE))
-            ? held
-            : null;
-    boolean promised = session.hello.can(Ability.INVITED);
-    if (place == null
-        && line.letsPass(session.viewer, rate, nowUs)
-        && (promised || !admission.siblingsMayHaveTakenRoom(rate))) {
+    AdmissionState held = draining ? null : line.placeKeptFor(session.viewer, rate, nowUs);
+    AdmissionState place = held != null && admission.readmit(held) ? held : null;
+    // A page that has been reloaded comes as a newcomer.
+    Need need = line.holds(session.viewer) ? Need.LAST_RESORT : session.hello.need();
+    if (place == null && line.letsPass(session.viewer, rate, nowUs)) {
       place =
-          promised
+          session.hello.can(Ability.INVITED)
               ? admitInvited(session, rate, draining, nowUs)
-              : admission.admit(session, session.hello.need(), rate, draining, nowUs);
+              : admission.admit(session, draining ? session.hello.need() : need, rate, draining, nowUs);
     }
     if (place == null) {
       refuse(session, nowUs);
@@ -145,7 +136,7 @@ final class Arrivals {
       if (held != null) {
         session.admit(held);
         line.keep(session, nowUs);
-      } else if (session.hello.need() == Need.LAST_RESORT) {
+      } else if (need == Need.LAST_RESORT) {
         line.join(session, rate, nowUs);
       }
     } else {
@@ -154,18 +145,6 @@ final class Arrivals {
       roster.add(session);
       ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
     }
-  }
-
-  /** At any machine of the site. One that steering moves has its place by that. */
-  private @Nullable AdmissionState placeHeldFor(Session session, double rate, long nowUs) {
-    AdmissionState kept = line.placeKeptFor(session.viewer, nowUs);
-    if (kept != null) {
-      kept.baseBytesPerSecond = rate;
-      return kept;
-    }
-    return session.hello.can(Ability.INVITED)
-        ? null
-        : siblings.heldFor(session.viewer, rate, nowUs);
   }
 
   private @Nullable AdmissionState admitInvited(
@@ -190,7 +169,7 @@ final class Arrivals {
     Hello hello = session.hello;
     List<SiteMessage> burst =
         new ArrayList<>(
-            hello.need() == Need.NEWCOMER && !hello.can(Ability.INVITED) && admission.ownRoom() <= 0
+            hello.need() == Need.NEWCOMER && !hello.can(Ability.INVITED) && admission.vacancies() <= 0
                 ? siteLists.messagesWithSiblingsFull(hello)
                 : siteLists.messagesFor(hello));
     if (session.hedges) {

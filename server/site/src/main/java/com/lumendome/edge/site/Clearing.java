@@ -223,7 +223,7 @@ final class Clearing implements Market {
 
   @Override
   public long bytesLeft() {
-    return budget.isLeased() && budget.left() > SiteCodec.tileHeadBytes(0) ? sellableBytes() : 0;
+    return budget.left() > SiteCodec.tileHeadBytes(0) ? sellableBytes() : 0;
   }
 
   @Override

@@ -3,11 +3,8 @@ package com.lumendome.edge.site;
 import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 
 import com.lumendome.auction.Allocator;
-import com.lumendome.edge.site.lease.LinkTerms;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
-import com.lumendome.edge.site.link.LinkSupply;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.NetworkRate;
 import com.lumendome.edge.site.link.SiteMeter;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -16,6 +13,7 @@ import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
@@ -67,8 +65,8 @@ public final class Site implements PeerMachine {
   /** A larger site asks as many as empty it in so many ticks. */
   private static final int DRAIN_TICKS = 400;
 
-  /** Five seconds. A change of keeper takes up to three of the longest leases, and moves nobody. */
-  private static final int MOST_UNLEASED_TICKS = 200;
+  /** Refusals must leave even while a machine has no share. */
+  private static final double PACE_WITHOUT_SHARE = 1e6;
 
   /**
    * What a site works with.
@@ -97,7 +95,7 @@ public final class Site implements PeerMachine {
   private final Shards shards;
   private final BaseSchedule base;
   private final NeighborWatch watch;
-  private final SiblingPlaces places;
+  private final SiblingLoads siblings;
   private final Paces paces;
   private final Standbys standbys;
   private final Steering steering;
@@ -109,9 +107,7 @@ public final class Site implements PeerMachine {
   private final CpuGovernor cpu = new CpuGovernor();
   private final DrainGrace grace = new DrainGrace();
   private final SiteMeter meter = new SiteMeter();
-  private LinkSupply supply;
-  private LinkShare share;
-  private List<String> siblings = List.of();
+  private MachineShare share;
   private boolean draining;
   private boolean cutOff;
 
@@ -119,7 +115,6 @@ public final class Site implements PeerMachine {
   private boolean reachesRegistrars = true;
 
   private boolean hasHeardRegistrars;
-  private long unleasedTicks;
   private Fitness fitness = Fitness.FIT;
   private boolean warming;
   private boolean cpuOnlyForBase;
@@ -131,9 +126,7 @@ public final class Site implements PeerMachine {
     this.config = config;
     this.ports = ports;
     clearedAtUs = nowUs;
-    LinkShare whole = LinkShare.whole(config.wireBytesPerSecond(), config.capacity());
-    supply = (_, _, _, _) -> whole;
-    share = whole;
+    share = new MachineShare(config.wireBytesPerSecond(), config.capacity(), 1);
     budget = new LinkBudget(config.wireBytesPerSecond());
     capacity = new Capacity(budget.bytesPerSecond(), cpu);
     network = new NetworkRate(nowUs);
@@ -143,10 +136,11 @@ public final class Site implements PeerMachine {
     traces = new TraceDesk(relay);
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
     watch = new NeighborWatch(ports.peers(), nowUs);
-    places = new SiblingPlaces(ports.peers(), watch);
+    siblings = new SiblingLoads(ports.peers(), watch);
     siteLists = new SiteLists(config.id(), config.neighbors(), watch);
     condition = new OwnCondition(roster, ports.runner());
-    admission = new Admission(config, roster, watch, capacity, cpu, ports.runner());
+    admission = new Admission(config, roster, watch, siblings, capacity, cpu, ports.runner());
+    admission.resize(share);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
     base = new BaseSchedule(budget, viewer -> watch.anyInTrouble(watch.lateSitesOf(viewer)));
@@ -160,8 +154,8 @@ public final class Site implements PeerMachine {
     SteeringView view =
         new SteeringView(
             config.id(),
-            () -> siblings,
-            this::linkShare,
+            siblings::ids,
+            this::share,
             roster,
             admission,
             capacity,
@@ -174,10 +168,10 @@ public final class Site implements PeerMachine {
                     && budget.untilUs() > grantsFromUs);
     steering = new Steering(view, ports.peers(), config.incarnation());
     claims = new ClaimExchange(seats, ports.peers(), this::nearbySites, steering::otherSites);
-    line = new WaitingLine(admission, watch, roster, places);
+    line = new WaitingLine(admission, watch, roster);
     arrivals =
         new Arrivals(
-            config, ports, roster, admission, line, places, baseRates, steering, standbys,
+            config, ports, roster, admission, line, baseRates, steering, standbys,
             siteLists, paces);
   }
 
@@ -232,7 +226,7 @@ public final class Site implements PeerMachine {
       case ViewerMessage.Ask _, ViewerMessage.Start _ ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "this is no standby"));
       case ViewerMessage.Want want -> session.follow(want.playhead(), want.link(), nowUs);
-      case ViewerMessage.Rest _ -> arrivals.rest(session, nowUs);
+      case ViewerMessage.Rest _ -> rest(session, nowUs);
       case Upload(byte[] chunk) ->
           traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
       case ViewerMessage.Report report -> ReportNotices.confirm(session, report.number(), nowUs);
@@ -244,6 +238,13 @@ public final class Site implements PeerMachine {
     if (session.open() && !(message instanceof Upload)) {
       session.review(nowUs);
     }
+  }
+
+  private void rest(Session session, long nowUs) {
+    if (admission.isParted()) {
+      line.keepPlaceOf(session, nowUs);
+    }
+    arrivals.rest(session, nowUs);
   }
 
   /** Whether a message changes nothing outside its session's shard, as is true of most. */
@@ -289,8 +290,7 @@ public final class Site implements PeerMachine {
   /** Says which of the neighbors are machines of this same site. Viewers turn to them first. */
   public void siblings(List<String> ids) {
     siteLists.changeSiblings(ids);
-    places.changeSiblings(ids);
-    siblings = ids;
+    siblings.change(ids);
   }
 
   /**
@@ -305,14 +305,19 @@ public final class Site implements PeerMachine {
     siteLists.changeRefuges(ranked, addressOf);
   }
 
-  /** Says where the link comes from. A site begins with the whole link of its configuration. */
-  public void useLink(LinkSupply latest) {
-    supply = latest;
+  /** It holds from the next tick. A site begins with the whole link of its configuration. */
+  public void share(MachineShare latest) {
+    share = latest;
+    admission.resize(latest);
   }
 
-  /** As of the last tick. */
-  public LinkShare linkShare() {
+  public MachineShare share() {
     return share;
+  }
+
+  /** The other machines of the site that this one does not hear. */
+  public List<String> silentSiblings() {
+    return siblings.silent();
   }
 
   /**
@@ -321,7 +326,8 @@ public final class Site implements PeerMachine {
    */
   public double writePace() {
     double rate = Math.max(network.bytesPerSecond(), clearing.baseBytesPerSecond());
-    return Math.min(share.pace(), Math.max(LinkTerms.LEAST_RATE, NETWORK_PACE * rate));
+    double most = share.rate() > 0 ? share.rate() : PACE_WITHOUT_SHARE;
+    return Math.min(most, Math.max(MachineShare.LEAST_RATE, NETWORK_PACE * rate));
   }
 
   /** Says how to steer. A site begins with steering off. */
@@ -395,9 +401,6 @@ public final class Site implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] message, long nowUs) {
-    if (supply.takes(from, message, nowUs)) {
-      return;
-    }
     if (config.seats().isRegistrar(from)) {
       seats.receive(from, message, nowUs);
     } else if (relay.isStore(from)) {
@@ -406,8 +409,8 @@ public final class Site implements PeerMachine {
       steering.receive(from, message, nowUs);
     } else if (NeighborWatch.handles(message)) {
       watch.receive(from, message);
-    } else if (PlaceList.handles(message)) {
-      places.receive(from, message, nowUs);
+    } else if (SiblingLoads.handles(message)) {
+      siblings.receive(from, message);
     } else {
       claims.receive(from, message, nowUs);
     }
@@ -431,17 +434,8 @@ public final class Site implements PeerMachine {
     if (!budget.open(dueUs, nowUs)) {
       return;
     }
-    LinkDemand demand =
-        admission.demandAt(
-            ports.allocator().price(),
-            (draining || condition.isUnheard(nowUs)) && !places.allGoByName(),
-            line.keptFor());
-    share = supply.shareFor(budget.fromUs(), budget.untilUs(), demand, nowUs);
-    budget.fill(share);
-    unleasedTicks = share.leased() || !reachesRegistrars ? 0 : unleasedTicks + 1;
-    budget.giveUpOnLease(lacksLease());
+    budget.fill(share.rate());
     capacity.resize(budget.bytesPerSecond());
-    admission.resize(share, places.count(share));
     double supplied = ports.library().sharpBytesPerSecond(meter.grantedRate());
     boolean failover = watch.failoverUnderWay();
     cpu.hasViewers(roster.size() > 0);
@@ -486,15 +480,16 @@ public final class Site implements PeerMachine {
   }
 
   private int drainStep() {
-    return Math.max(LEAST_DRAIN_STEP, share.capacity() / share.machines() / DRAIN_TICKS);
+    return Math.max(LEAST_DRAIN_STEP, share.places() / DRAIN_TICKS);
   }
 
   /** The other half: what can wait until the bursts are on their way. */
   public void keepUp(long nowUs) {
     shards.step(shard -> shard.review(nowUs));
     shards.all().forEach(shard -> shard.finished.forEach(it -> review(it, nowUs)));
-    cutOff = shards.mostlyCutOff() || lacksLease();
+    cutOff = shards.mostlyCutOff();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
+    admission.reachesRegistrars(reachesRegistrars);
     hasHeardRegistrars = hasHeardRegistrars || seats.firstGroupAnswers(nowUs);
     roster.tick(nowUs);
     seats.tick(nowUs);
@@ -504,15 +499,13 @@ public final class Site implements PeerMachine {
       long lateUs = Math.max(cpu.writesLateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
       watch.report(condition.report(offer(), draining, cutOff, lateUs, nowUs), nowUs);
+      line.tellSiblings();
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(nowUs);
     line.tick(nowUs);
-    if (places.isDue(nowUs)) {
-      places.tell(Stream.concat(roster.sessions().stream(), line.keptFor()), nowUs);
-    }
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);
     steering.tick(nowUs);
@@ -532,11 +525,6 @@ public final class Site implements PeerMachine {
         : offer;
   }
 
-  /** Whether it has long had no lease on its link, though it reaches the registrars. */
-  public boolean lacksLease() {
-    return unleasedTicks > MOST_UNLEASED_TICKS;
-  }
-
   /** What the front door goes by. */
   public SiteLoad load(long nowUs) {
     return new SiteLoad(watch.ownSiteTakesNewcomers(), viewers(), steering.price(nowUs));
@@ -552,7 +540,7 @@ public final class Site implements PeerMachine {
         config.id(),
         roster.size(),
         shards.seated(),
-        Math.ceilDiv(share.capacity(), share.machines()),
+        share.places(),
         draining,
         budget.bytesPerSecond(),
         capacity.bytesPerSecond(),
@@ -610,8 +598,7 @@ public final class Site implements PeerMachine {
   }
 
   private void review(Session session, long nowUs) {
-    // A sibling of 0.6.0 would take the kept place for another's, and refuse its viewer.
-    if (Roster.hasFallenSilent(session, nowUs) && places.allGoByName()) {
+    if (Roster.hasFallenSilent(session, nowUs)) {
       line.keepPlaceOf(session, nowUs);
     }
     roster.review(session, nowUs);

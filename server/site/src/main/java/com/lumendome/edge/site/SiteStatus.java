@@ -6,8 +6,8 @@ import com.lumendome.edge.steering.SteeringStatus;
 /**
  * A snapshot of a site. Rates are in message bytes a second, over the last round.
  *
- * @param capacity an equal part of the site's, if it has several machines
- * @param linkRate what the link, or this machine's slice of it, can carry after framing, TLS and
+ * @param capacity its share of the site's, if it has several machines
+ * @param linkRate what the link, or this machine's share of it, can carry after framing, TLS and
  *     TCP/IP
  * @param capacityRate what the site can send at present; see {@link Capacity}
  * @param recentLinkRate the mean of {@code linkRate} over the time of the next two rates

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record SteeringView(
     String id,
     Supplier<List<String>> siblingIds,
-    Supplier<LinkShare> share,
+    Supplier<MachineShare> share,
     Roster roster,
     Admission admission,
     Capacity capacity,
@@ -60,10 +60,9 @@ record SteeringView(
     return session == null ? null : session.residence();
   }
 
-  /** An equal part, and not the slice, so that a site's machines even out their viewers. */
   @Override
   public double linkRate() {
-    return Math.max(1, share.get().link() * LinkBudget.PAYLOAD_SHARE / share.get().machines());
+    return Math.max(1, share.get().rate() * LinkBudget.PAYLOAD_SHARE);
   }
 
   /**
@@ -99,7 +98,7 @@ record SteeringView(
 
   @Override
   public int ownRoom() {
-    return admission.ownRoom();
+    return admission.vacancies();
   }
 
   @Override

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.PlaceList.Use;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Roster;
@@ -13,7 +13,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,9 +26,6 @@ final class WaitingLine {
   /** A client that cannot be called asks again within 1.2 s. */
   private static final long KEPT_US = 1_300_000;
 
-  /** A viewer with no connection has given up after so long. */
-  private static final long GONE_US = 2_000_000;
-
   /** A page that is reloaded is back within this time. */
   private static final long RELOAD_US = 5_000_000;
 
@@ -42,7 +38,6 @@ final class WaitingLine {
   private final Admission admission;
   private final NeighborWatch watch;
   private final Roster roster;
-  private final SiblingPlaces siblings;
 
   /** By viewer, the longest waiting first. */
   private final SequencedMap<String, Waiter> line = new LinkedHashMap<>();
@@ -57,29 +52,32 @@ final class WaitingLine {
   private static final class Waiter {
     final Session refused;
     final double baseRate;
-    final long askedAtUs;
+
+    /** Without a connection, it has given up after this. */
+    long expectedByUs;
+
     long calledAtUs = NOT_CALLED;
 
     /** It had a place in the site, until its connection or its machine failed. */
     boolean hadPlace;
 
+    /** It has left a machine that is cut off, most likely for a sibling, and counts in the site. */
+    boolean isAway;
+
     Waiter(Session refused, double baseRate, long askedAtUs) {
       this.refused = refused;
       this.baseRate = baseRate;
-      this.askedAtUs = askedAtUs;
+      expectedByUs = askedAtUs + RELOAD_US;
     }
 
     boolean isGone(long nowUs) {
-      if (hadPlace && !refused.inUse().open()) {
-        return nowUs - askedAtUs > RELOAD_US;
-      }
-      return nowUs - KEPT_US > calledAtUs
-          || (!refused.inUse().open() && nowUs - askedAtUs > GONE_US);
+      return refused.inUse().open() && !isAway
+          ? nowUs - KEPT_US > calledAtUs
+          : nowUs > expectedByUs;
     }
   }
 
-  WaitingLine(Admission admission, NeighborWatch watch, Roster roster, SiblingPlaces siblings) {
-    this.siblings = siblings;
+  WaitingLine(Admission admission, NeighborWatch watch, Roster roster) {
     this.roster = roster;
     this.admission = admission;
     this.watch = watch;
@@ -92,9 +90,12 @@ final class WaitingLine {
     }
   }
 
-  /** A connection is ending. If that was unasked, a place that it could lose is kept a while. */
+  /** A connection is ending. If that was unasked, its place or its turn is kept a while. */
   void keepPlaceOf(Session session, long nowUs) {
-    if ((!line.isEmpty() || admission.isFullWithSiblings() || wouldRefuseItAgain())
+    Waiter waiter = line.get(session.viewer);
+    if (waiter != null && waiter.refused.inUse().equals(session)) {
+      waiter.expectedByUs = Math.max(waiter.expectedByUs, nowUs + RELOAD_US);
+    } else if ((!line.isEmpty() || admission.isParted() || wouldRefuseItAgain())
         && session.equals(roster.of(session.viewer))
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)
@@ -107,6 +108,10 @@ final class WaitingLine {
   void keep(Session session, long nowUs) {
     Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
     waiter.hadPlace = true;
+    waiter.isAway = admission.isParted();
+    if (waiter.isAway) {
+      waiter.expectedByUs = nowUs + SiblingLoads.LAST_WORD_US;
+    }
     line.putFirst(session.viewer, waiter);
     kept.add(waiter);
   }
@@ -116,15 +121,14 @@ final class WaitingLine {
     return !admission.isOverworked() && !admission.hasPlaces(0, 0);
   }
 
-  /**
-   * The ended sessions whose places this machine holds, and its siblings must not give away. Those
-   * that a silent sibling still holds are counted there.
-   */
-  Stream<Session> keptFor() {
-    return kept.stream()
-        .filter(this::isInLine)
-        .map(it -> it.refused)
-        .filter(it -> !siblings.isAtSilentSibling(it.viewerKey));
+  /** Tells the siblings how full this machine is, with the places that it keeps. */
+  void tellSiblings() {
+    kept.removeIf(waiter -> !isInLine(waiter));
+    admission.tellSiblings(kept.size(), kept.stream().mapToDouble(it -> it.baseRate).sum());
+  }
+
+  boolean holds(String viewer) {
+    return line.containsKey(viewer);
   }
 
   private boolean isInLine(Waiter waiter) {
@@ -138,11 +142,14 @@ final class WaitingLine {
         && session.bid().windows().isEmpty();
   }
 
-  @Nullable AdmissionState placeKeptFor(String viewer, long nowUs) {
+  /** Takes the rate of the show that the viewer asks for now. */
+  @Nullable AdmissionState placeKeptFor(String viewer, double baseRate, long nowUs) {
     Waiter waiter = line.get(viewer);
-    return waiter != null && waiter.hadPlace && !waiter.isGone(nowUs)
-        ? waiter.refused.place()
-        : null;
+    if (waiter == null || !waiter.hadPlace || waiter.isGone(nowUs)) {
+      return null;
+    }
+    waiter.refused.place().baseBytesPerSecond = baseRate;
+    return waiter.refused.place();
   }
 
   void leave(String viewer) {
@@ -161,8 +168,7 @@ final class WaitingLine {
 
   void tick(long nowUs) {
     for (Waiter waiter : kept) {
-      if (waiter.isGone(nowUs)
-          || siblings.isAtHeardSibling(waiter.refused.viewerKey, Use.BIDDING)) {
+      if (waiter.isGone(nowUs)) {
         line.remove(waiter.refused.viewer, waiter);
       }
     }
@@ -184,8 +190,7 @@ final class WaitingLine {
     for (Iterator<Waiter> waiters = line.values().iterator(); waiters.hasNext(); ) {
       Waiter next = waiters.next();
       double rate = calledBaseRate + next.baseRate;
-      if (!admission.hasPlaces(called + 1, rate)
-          || (!next.hadPlace && admission.siblingsMayHaveTakenRoom(rate))) {
+      if (!admission.hasPlaces(called + 1, rate)) {
         return;
       }
       if (next.isGone(nowUs) || watch.servedByWellSite(next.refused.viewer)) {
@@ -196,6 +201,7 @@ final class WaitingLine {
       calledBaseRate += next.baseRate;
       Session standby = next.refused.inUse();
       if (next.calledAtUs == NOT_CALLED
+          && !next.isAway
           && standby.open()
           && next.refused.hello.can(Ability.QUEUE)) {
         standby.outbox.sendNow(new YourTurn());

@@ -1,272 +1,223 @@
 package com.lumendome.edge.site;
 
+import static com.lumendome.protocol.Hello.Need.DISPLACED;
+import static com.lumendome.protocol.Hello.Need.LAST_RESORT;
+import static com.lumendome.protocol.Hello.Need.NEWCOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
-import com.lumendome.edge.site.PlaceList.Use;
-import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
-import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.MachineShare;
+import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
-import com.lumendome.edge.site.neighbors.ViewerKey;
-import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
+import com.lumendome.media.Bitrates;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Ability;
-import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Neighbors;
-import com.lumendome.protocol.SiteMessage.Welcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** One machine of two. Each has 10 places and room for 34 base layers, of which it keeps half. */
 class SiblingsViewersTest {
+  private static final MachineShare HALF = new MachineShare(SiteRig.WIRE_BYTES_PER_SECOND, 10, 2);
+
   private final SiteRig rig = new SiteRig(new Auction());
+
+  /** What the other machines say, ten times a second. */
+  private final List<Map.Entry<String, byte[]>> words = new ArrayList<>();
+
+  @BeforeEach
+  void besideAnEmptySibling() {
+    rig.site.share(HALF);
+    rig.site.neighbors(Map.of("sibling", "ws://sibling"));
+    rig.site.siblings(List.of("sibling"));
+    siblingHolds(List.of());
+    run(4_000);
+  }
 
   @ParameterizedTest
   @CsvSource({"sibling, 7", "s2, 10"})
   void aSiblingsViewersTakePlacesAndAnotherSitesDoNot(String sender, int placesLeft) {
-    rig.site.siblings(List.of("sibling"));
     rig.site.steer(
         new SteeringConfig(SteeringMode.PRICE, OptionalInt.empty(), new Reach(Map.of())));
-    rig.run(4_000);
+    run(4_000);
     rig.abilities = Set.of(Ability.INVITED);
     for (String viewer : List.of("ann", "bob", "cy")) {
       rig.site.receive(sender, Inquiries.propose(viewer, SiteRig.SHOW), rig.nowUs);
-      rig.join(viewer, Hello.Need.NEWCOMER);
+      rig.join(viewer, NEWCOMER);
     }
     assertThat(rig.site.viewers()).isEqualTo(3);
 
     rig.abilities = Set.of();
-    rig.join(20);
-    assertThat(rig.site.viewers()).isEqualTo(3 + placesLeft);
+    assertThat(admitted(names("v", 20), NEWCOMER)).hasSize(placesLeft);
   }
 
   @Test
-  void inARushAMachineWelcomesOnlyItsPartUntilItHasHeardWhatTheOtherTook() {
-    rig.shareLink();
-    rig.run(12_000);
-    List<SiteRig.Viewer> rush = rig.join(100);
-    rig.run(25);
-    assertThat(rush).filteredOn(it -> !it.got(Welcome.class).isEmpty()).hasSize(5);
-
-    rig.shareLink(new LinkDemand(3, 3 * SiteRig.BASE_RATE, 0), Map.of());
-    rig.run(25);
-    assertThat(rush).filteredOn(it -> !it.got(Welcome.class).isEmpty()).hasSize(7);
-    assertThat(rig.site.viewers()).isEqualTo(7);
+  void aRushFillsAMachinesPlacesAtOnceAndNoMore() {
+    assertThat(admitted(names("v", 100), NEWCOMER)).hasSize(10);
   }
 
   @Test
-  void inARushOfLastResortsOneMachineOfTwoTakesHalfOfTheRoom() {
-    Hello.Need need = Hello.Need.LAST_RESORT;
-    rig.shareLink();
-    rig.run(12_000);
-    IntStream.range(0, 100).forEach(n -> rig.join("v" + n, need));
-    int atOnce = rig.site.viewers();
-    for (int n = 0; n < 60; n++) {
-      rig.run(25);
-      rig.join("v" + rig.site.viewers(), need);
-    }
+  void aFullMachineTakesAllOfItsFullSiblingsViewers() {
+    siblingHolds(names("far", 17));
+    run(100);
+    assertThat(admitted(names("v", 100), LAST_RESORT))
+        .hasSize(Thresholds.of(HALF).mostViewers(Bitrates.FULL_SIZE, false))
+        .hasSize(17);
 
-    assertThat(atOnce).isGreaterThan(4).isEqualTo(Math.ceilDiv(rig.site.viewers(), 2));
+    words.clear();
+    run(500);
+    assertThat(admitted(names("waiter", 5), LAST_RESORT)).isEmpty();
+    assertThat(admitted(names("far", 17), DISPLACED)).hasSize(17);
+    run(10_000);
+    assertThat(rig.site.status().baseMisses()).isZero();
+  }
+
+  /** The first two names have one {@link String#hashCode}. */
+  @ParameterizedTest
+  @CsvSource({"Aa, 1", "BB, 0"})
+  void theRoomForASiblingsViewerIsNobodyElses(String comer, int count) {
+    siblingHolds(List.of("Aa"));
+    run(100);
+    admitted(names("v", 100), LAST_RESORT);
+
+    assertThat(admitted(List.of(comer), LAST_RESORT)).hasSize(count);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 10, 7", "11, 9, 8", "17, 3, 14", "20, 0, 14", "34, 0, 0"})
+  void whatASiblingHoldsPastItsShareIsNotGivenAwayHere(int held, int newcomers, int others) {
+    siblingHolds(names("far", held));
+    run(100);
+
+    assertThat(admitted(names("v", 100), NEWCOMER)).hasSize(newcomers);
+    assertThat(admitted(names("w", 100), LAST_RESORT)).hasSize(others);
   }
 
   @Test
-  void aNewcomerToAFullSiteHearsThatOnlyOtherSitesHaveRoom() {
+  void butItsViewersMayComeBack() {
+    siblingHolds(names("far", 20));
+    run(100);
+
+    assertThat(admitted(names("far", 20), NEWCOMER)).hasSize(10);
+  }
+
+  @Test
+  void aMachineThatStartsWaitsForItsSiblingsWordButNotLong() {
+    SiteRig started = new SiteRig(new Auction());
+    started.site.share(HALF);
+    started.site.siblings(List.of("sibling"));
+    started.run(350);
+    assertThat(started.join("ann", LAST_RESORT).closed).isTrue();
+    started.run(25);
+    assertThat(started.join("ann", NEWCOMER).closed).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1000, 34", "9, 59000, 25", "9, 60100, 34"})
+  void roomIsKeptForThoseWhomASilentSiblingHadForAMinute(int held, int silentMs, int count) {
+    siblingHolds(names("far", held));
+    run(100);
+    words.clear();
+    run(silentMs);
+
+    assertThat(admitted(names("v", 100), LAST_RESORT)).hasSize(count);
+  }
+
+  @Test
+  void aMachineThatIsCutOffGivesNoPlaceAwayThatItsViewersLeave() {
+    siblingHolds(names("far", 17));
+    run(100);
+    List<Viewer> leaving = admitted(names("v", 17), LAST_RESORT);
+    words.clear();
+    rig.registrarUp = false;
+    run(2_000);
+    leaving.forEach(it -> rig.site.closed(it.session));
+    run(50_000);
+
+    assertThat(admitted(names("new", 5), LAST_RESORT)).isEmpty();
+    assertThat(admitted(names("v", 17), NEWCOMER)).hasSize(17);
+  }
+
+  @Test
+  void itsSiblingHearsOfAPlaceThatIsKeptForAReloadAsTaken() {
+    siblingHolds(names("far", 17));
+    run(100);
+    rig.site.closed(admitted(names("v", 100), LAST_RESORT).getLast().session);
+    run(4_900);
+    assertThat(lastLoad()).isEqualTo(SiblingLoads.encode(-7, 17 * SiteRig.BASE_RATE));
+    run(300);
+    assertThat(lastLoad()).isEqualTo(SiblingLoads.encode(-6, 16 * SiteRig.BASE_RATE));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, 3", "10, 0"})
+  void aNewcomerToAFullMachineHearsWhetherItsSiblingHasRoom(int held, int room) {
     rig.site.neighbors(Map.of("sibling", "ws://sibling", "s2", "ws://s2"));
-    rig.site.siblings(List.of("sibling"));
-    rig.run(150);
-    IntStream.range(0, 10).forEach(n -> rig.join("v" + n, Hello.Need.NEWCOMER));
+    siblingHolds(names("far", held));
+    run(200);
+    admitted(names("v", 10), NEWCOMER);
 
-    Neighbors told = rig.join("late", Hello.Need.NEWCOMER).got(Neighbors.class).getLast();
+    Neighbors told = rig.join("late", NEWCOMER).got(Neighbors.class).getLast();
 
     assertThat(told.sites())
         .extracting(it -> it.address() + " " + it.room())
-        .containsOnly("ws://sibling 0", "ws://s2 1");
-  }
-
-  @Test
-  void aMachineLeavesAPlaceForEachSiblingBeforeIt() {
-    // Two places are kept for a failover in any case.
-    assertThat(mostViewersBeside("s0a", "s0b", "s0c"))
-        .isEqualTo(mostViewersBeside("s2", "s3", "s4") - 1);
-  }
-
-  private static int mostViewersBeside(String... siblings) {
-    SiteRig machine = new SiteRig(new Auction());
-    machine.site.neighbors(
-        Stream.of(siblings).collect(Collectors.toMap(id -> id, id -> "ws://" + id)));
-    machine.site.siblings(List.of(siblings));
-    machine.shareLink();
-    machine.run(12_000);
-    for (int n = 0; n < 100; n++) {
-      byte[] own = machine.toNeighbors.stream().filter(NeighborWatch::handles).toList().getLast();
-      Stream.of(siblings).forEach(id -> machine.site.receive(id, own, machine.nowUs));
-      machine.run(25);
-      machine.join("v" + machine.site.viewers(), Hello.Need.LAST_RESORT);
-    }
-    return machine.site.viewers();
-  }
-
-  @Test
-  void aSiblingThatKnowsNamesHearsWhoseThePlaceIsUntilItsViewerBidsThere() {
-    rig.siblingHolds(Use.BIDDING);
-    List<LinkDemand> told = rig.shareLink();
-    SiteRig.Viewer ann = fillAfter("ann");
-    int full = told.getLast().viewers();
-
-    ann.bidding = false;
-    rig.run(4_500);
-    assertThat(told.getLast().viewers()).isEqualTo(full);
-    byte[] list = rig.toNeighbors.stream().filter(PlaceList::handles).toList().getLast();
-    assertThat(PlaceList.decode(list).places().filter(it -> it.use() == Use.KEPT))
-        .extracting(PlaceList.Place::viewer)
-        .containsExactly(ViewerKey.of("ann"));
-
-    rig.siblingHolds(Use.BIDDING, "ann");
-    rig.run(50);
-    assertThat(told.getLast().viewers()).isEqualTo(full - 1);
-  }
-
-  /** A second copy of a base layer that is in use would overfill the link. */
-  @ParameterizedTest
-  @CsvSource({
-    "IDLE, ann, 1",
-    "IDLE, bob, 0",
-    "KEPT, ann, 1",
-    "KEPT, bob, 0",
-    "ASKING, ann, 0",
-    "BIDDING, ann, 0"
-  })
-  void onAFullLinkOnlyItsOwnViewerTakesUpAnIdlePlace(Use use, String comer, int admitted) {
-    siblingFillsLinkAnd(0);
-    rig.siblingHolds(use, "ann");
-    rig.run(25);
-
-    rig.join(comer, Hello.Need.LAST_RESORT);
-
-    assertThat(rig.site.viewers()).isEqualTo(admitted);
-  }
-
-  /** The two names have one {@link String#hashCode}. */
-  @ParameterizedTest
-  @CsvSource({"Aa, 1", "BB, 0"})
-  void aNameThatHashesAlikeTakesNobodysPlace(String comer, int admitted) {
-    siblingFillsLinkAnd(0);
-    rig.siblingHolds(Use.KEPT, "Aa");
-    rig.run(25);
-
-    rig.join(comer, Hello.Need.LAST_RESORT);
-
-    assertThat(rig.site.viewers()).isEqualTo(admitted);
-  }
-
-  /** The link of a share is already less the floor, so only what is beyond it counts again. */
-  @ParameterizedTest
-  @CsvSource({"19, 0", "20, 0", "21, 1", "27, 7"})
-  void aSilentMachinesBaseLayersTakeRoomOnlyBeyondItsFloor(int places, int roomTaken) {
-    assertThat(mostViewersBesideAFloorFor20(places))
-        .isEqualTo(mostViewersBesideAFloorFor20(0) - roomTaken);
-  }
-
-  private static int mostViewersBesideAFloorFor20(int places) {
-    SiteRig machine = new SiteRig(new Auction());
-    machine.siblingHolds(
-        Use.BIDDING, IntStream.range(0, places).mapToObj(n -> "far" + n).toArray(String[]::new));
-    double floor = 20 * SiteRig.BASE_RATE / LinkBudget.PAYLOAD_SHARE / LinkShare.MAX_BASE_SHARE;
-    machine.shareLink(LinkDemand.NONE, Map.of("sibling", floor));
-    for (int n = 0; n < 60; n++) {
-      machine.run(125);
-      machine.join("v" + machine.site.viewers(), Hello.Need.LAST_RESORT);
-    }
-    return machine.site.viewers();
-  }
-
-  @Test
-  void oneWhoWaitsWithAPlaceDoesNotTakeTheRoomOfOneWhoIsSilent() {
-    siblingFillsLinkAnd(1);
-    Stream<PlaceList.Place> places =
-        Stream.of(
-            new PlaceList.Place(ViewerKey.of("ann"), Ground.RESIDENT, Use.KEPT, SiteRig.BASE_RATE),
-            new PlaceList.Place(ViewerKey.of("bob"), Ground.RESIDENT, Use.IDLE, SiteRig.BASE_RATE));
-    rig.site.siblings(List.of("sibling"));
-    rig.site.receive("sibling", PlaceList.of(places).encode(), rig.nowUs);
-    rig.run(25);
-
-    rig.join("ann", Hello.Need.LAST_RESORT);
-
-    assertThat(rig.site.viewers()).isZero();
-  }
-
-  private void siblingFillsLinkAnd(int morePlaces) {
-    int most =
-        morePlaces
-            + (int)
-                (SiteRig.WIRE_BYTES_PER_SECOND
-                    * LinkBudget.PAYLOAD_SHARE
-                    * LinkShare.MAX_BASE_SHARE
-                    / SiteRig.BASE_RATE);
-    rig.shareLink(new LinkDemand(most, most * SiteRig.BASE_RATE, 0), Map.of());
+        .contains("ws://sibling " + room);
   }
 
   @Test
   void theMachinesShareOneBoundOnViewersTakenOnTheirWord() {
     rig.site.neighbors(Map.of("sibling", "ws://sibling", "s2", "ws://s2"));
-    rig.site.siblings(List.of("sibling"));
-    rig.shareLink(new LinkDemand(13, 13 * SiteRig.BASE_RATE, 0), Map.of());
-    PlaceList three =
-        PlaceList.of(
-            Stream.of(1, 2, 3)
-                .map(
-                    it ->
-                        new PlaceList.Place(
-                            it, Ground.UNCONFIRMED, Use.BIDDING, SiteRig.BASE_RATE)));
-    rig.site.receive("sibling", three.encode(), rig.nowUs);
-    byte[] roomForEight =
-        SiteReport.of(Condition.WELL, new Offer(Room.NEWCOMERS, 8, 8), List.of()).encode();
+    siblingHolds(names("far", 10));
+    Offer roomForTwelve = new Offer(Room.NEWCOMERS, 12, 12);
+    words.add(Map.entry("s2", SiteReport.of(Condition.WELL, roomForTwelve, List.of()).encode()));
+    run(100);
 
-    for (int n = 0; n < 20; n++) {
-      Stream.of("sibling", "s2").forEach(id -> rig.site.receive(id, roomForEight, rig.nowUs));
-      rig.run(125);
-      rig.join("v" + n, Hello.Need.LAST_RESORT);
-    }
-
-    assertThat(rig.site.viewers()).isEqualTo(8 - 3);
+    assertThat(admitted(names("v", 100), LAST_RESORT)).hasSize(10 + 12 / 2);
   }
 
-  private SiteRig.Viewer fillAfter(String first) {
-    rig.abilities = Set.of(Ability.HEDGE, Ability.QUEUE);
-    SiteRig.Viewer viewer = rig.join(first, Hello.Need.NEWCOMER);
-    for (int n = 0; n < 60; n++) {
-      rig.run(125);
-      rig.join("v" + rig.site.viewers(), Hello.Need.LAST_RESORT);
-    }
-    return viewer;
+  private byte[] lastLoad() {
+    return rig.toNeighbors.stream().filter(SiblingLoads::handles).toList().getLast();
   }
 
-  @Test
-  void aSilentViewersPlaceIsFreeForItAtASiblingThatKnowsNoNames() {
-    rig.site.siblings(List.of("sibling"));
-    List<LinkDemand> told = rig.shareLink();
-    SiteRig.Viewer ann = fillAfter("ann");
-    int full = told.getLast().viewers();
+  private void siblingHolds(List<String> viewers) {
+    int held = viewers.size();
+    Offer offer = new Offer(held < 10 ? Room.NEWCOMERS : Room.DISPLACED, 12 - held, 10);
+    words.clear();
+    words.add(Map.entry("sibling", SiteReport.of(Condition.WELL, offer, viewers).encode()));
+    words.add(Map.entry("sibling", SiblingLoads.encode(10 - held, held * SiteRig.BASE_RATE)));
+  }
 
-    ann.bidding = false;
-    rig.run(4_500);
+  private void run(int ms) {
+    for (int done = 0; done < ms; done += 100) {
+      words.forEach(it -> rig.site.receive(it.getKey(), it.getValue(), rig.nowUs));
+      rig.run(100);
+    }
+  }
 
-    assertThat(told.getLast().viewers()).isEqualTo(full - 1);
+  private static List<String> names(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(n -> prefix + n).toList();
+  }
+
+  private List<Viewer> admitted(List<String> names, Need need) {
+    return names.stream()
+        .map(name -> rig.new Viewer(name, rig.nowUs, need))
+        .filter(viewer -> !viewer.closed)
+        .toList();
   }
 }

@@ -3,8 +3,7 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.steering.Inquiries;
@@ -13,6 +12,7 @@ import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.Hello.Need;
 import java.util.Map;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,12 +23,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A site that cannot do its job tells viewers, neighbors, steering and the router alike. */
 class SiteConditionTest {
   private final SiteRig rig = new SiteRig(new Auction());
-  private boolean leased = true;
 
   @BeforeEach
   void start() {
-    double link = SiteRig.WIRE_BYTES_PER_SECOND;
-    rig.site.useLink((_, _, _, _) -> new LinkShare(link, leased, link, 10, 1, LinkDemand.NONE));
     rig.site.steer(
         new SteeringConfig(SteeringMode.PRICE, OptionalInt.empty(), new Reach(Map.of())));
     rig.site.neighbors(Map.of("s2", "ws://s2"));
@@ -37,23 +34,16 @@ class SiteConditionTest {
   }
 
   @Test
-  void aLastingLackOfALeaseCountsAsCutOff() {
-    SiteRig.Viewer viewer = rig.join(1).getFirst();
-    leased = false;
-    rig.run(4_500);
-    assertThat(viewer.got(Beat.class).getLast().standing())
-        .as("while the keeper may be changing")
-        .isEqualTo(Standing.SEATED);
-    assertWantsViewers(true);
-
-    rig.run(1_000);
-    assertThat(viewer.got(Beat.class).getLast().standing()).isEqualTo(Standing.CUT_OFF);
-    assertThat(neighborsView().roomForDisplaced()).isFalse();
+  void aMachineWithoutAShareWantsNoViewersAndTakesNone() {
+    MachineShare whole = rig.site.share();
+    rig.site.share(MachineShare.NONE);
+    rig.run(200);
     assertWantsViewers(false);
+    assertThat(neighborsView().roomForDisplaced()).isFalse();
+    assertThat(rig.join("ann", Need.LAST_RESORT).closed).isTrue();
 
-    leased = true;
+    rig.site.share(whole);
     rig.run(500);
-    assertThat(viewer.got(Beat.class).getLast().standing()).isEqualTo(Standing.SEATED);
     assertWantsViewers(true);
   }
 

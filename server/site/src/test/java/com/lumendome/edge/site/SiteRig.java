@@ -2,13 +2,10 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
-import com.lumendome.edge.site.neighbors.ViewerKey;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
@@ -358,31 +355,4 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   @Override
   public void expect(int segment, int tile, int level) {}
-
-  /** Hears whose places the machine "sibling" holds. */
-  void siblingHolds(PlaceList.Use use, String... names) {
-    site.siblings(List.of("sibling"));
-    PlaceList list =
-        PlaceList.of(
-            Arrays.stream(names)
-                .map(it -> new PlaceList.Place(ViewerKey.of(it), Ground.RESIDENT, use, BASE_RATE)));
-    site.receive("sibling", list.encode(), nowUs);
-  }
-
-  /** With an empty sibling. Returns what that is told. */
-  List<LinkDemand> shareLink() {
-    return shareLink(LinkDemand.NONE, Map.of());
-  }
-
-  List<LinkDemand> shareLink(LinkDemand elsewhere, Map<String, Double> silentFloors) {
-    List<LinkDemand> told = new ArrayList<>();
-    LinkShare whole = site.linkShare();
-    site.useLink(
-        (_, _, demand, _) -> {
-          told.add(demand);
-          return new LinkShare(
-              whole.link(), true, whole.link(), whole.capacity(), 2, elsewhere, silentFloors);
-        });
-    return told;
-  }
 }

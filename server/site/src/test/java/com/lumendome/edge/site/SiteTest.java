@@ -8,9 +8,7 @@ import com.lumendome.auction.Bidder;
 import com.lumendome.auction.Market;
 import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
-import com.lumendome.edge.site.lease.LinkTerms;
-import com.lumendome.edge.site.link.LinkDemand;
-import com.lumendome.edge.site.link.LinkShare;
+import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Hello.Need;
@@ -46,16 +44,14 @@ class SiteTest {
 
   @Test
   void theNarrowestLinkCarriesAHeadThatIsLargerThanItsTick() {
-    double link = SiteRig.WIRE_BYTES_PER_SECOND;
     SiteRig narrow = new SiteRig(new Auction());
-    narrow.site.useLink(
-        (_, _, _, _) -> new LinkShare(LinkTerms.LEAST_RATE, true, link, 10, 1, LinkDemand.NONE));
     SiteRig.Viewer viewer = narrow.join(1).getFirst();
+    narrow.site.share(new MachineShare(MachineShare.LEAST_RATE, 10, 1));
     narrow.run(4_000);
 
     assertThat(viewer.got(BasePiece.class)).isNotEmpty();
     assertThat(viewer.received.stream().mapToDouble(SiteCodec::size).sum())
-        .isLessThan(4 * LinkTerms.LEAST_RATE);
+        .isLessThan(4 * MachineShare.LEAST_RATE);
   }
 
   @Test

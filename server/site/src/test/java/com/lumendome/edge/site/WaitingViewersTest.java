@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
-import com.lumendome.edge.site.link.LinkDemand;
 import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
@@ -37,8 +36,6 @@ class WaitingViewersTest {
 
   private final SiteRig rig = new SiteRig(new Auction(), 1);
   private final List<Viewer> playing = new ArrayList<>();
-
-  private int joinGapMs;
 
   @BeforeEach
   void nameAbilities() {
@@ -164,6 +161,21 @@ class WaitingViewersTest {
   }
 
   @Test
+  void aViewerWhoReloadsKeepsItsTurnInTheLine() {
+    fill();
+    Viewer first = ask("first");
+    Viewer second = ask("second");
+    rig.run(3_000);
+    rig.site.closed(first.session);
+    leave(playing.getLast());
+    rig.run(4_900);
+
+    assertThat(second.got(YourTurn.class)).isEmpty();
+    assertThat(isRefused(ask("second"))).isTrue();
+    assertThat(isRefused(rig.join("first", Need.NEWCOMER))).isFalse();
+  }
+
+  @Test
   void soDoesOneWhoseLinkDropsOut() {
     fill();
     Viewer first = ask("first");
@@ -173,39 +185,6 @@ class WaitingViewersTest {
     assertThat(playing.getLast().closed).isTrue();
     assertThat(first.got(YourTurn.class)).isEmpty();
     assertThat(isRefused(rig.join(playing.getLast().session.viewer, Need.DISPLACED))).isFalse();
-  }
-
-  @Test
-  void theOtherMachinesOfAFullSiteHearOfAKeptPlaceAsTaken() {
-    List<LinkDemand> told = shareTheLink();
-    fill();
-    LinkDemand full = told.getLast();
-    rig.site.closed(playing.getLast().session);
-    rig.run(4_900);
-    assertThat(told.getLast().viewers()).isEqualTo(full.viewers());
-    assertThat(told.getLast().baseBytesPerSecond())
-        .isCloseTo(full.baseBytesPerSecond(), within(1.0));
-
-    rig.run(200);
-    assertThat(told.getLast().viewers()).isEqualTo(full.viewers() - 1);
-  }
-
-  @Test
-  void thePlacesOfASilentSiblingGoToNobodyInLineForAMinute() {
-    shareTheLink();
-    fill();
-    rig.siblingHolds(PlaceList.Use.BIDDING, "ann");
-    rig.shareLink(LinkDemand.NONE, Map.of("sibling", 0.0));
-    rig.run(25);
-    leave(playing.getLast());
-    rig.run(59_000);
-    Viewer first = ask("first");
-    rig.run(900);
-    assertThat(first.got(YourTurn.class)).isEmpty();
-    assertThat(isRefused(ask("second"))).isTrue();
-
-    rig.run(400);
-    assertThat(first.got(YourTurn.class)).hasSize(1);
   }
 
   /** The two names have one {@link String#hashCode}. */
@@ -267,11 +246,6 @@ class WaitingViewersTest {
     assertThat(playing).filteredOn(viewer -> viewer.closed).containsExactly(playing.getLast());
   }
 
-  private List<LinkDemand> shareTheLink() {
-    joinGapMs = 125;
-    return rig.shareLink();
-  }
-
   private void reachTheEnd(Viewer viewer) {
     viewer.paused = true;
     viewer.startUs = rig.nowUs - SiteRig.SEGMENTS * 1_000_000L;
@@ -286,7 +260,6 @@ class WaitingViewersTest {
     for (Viewer next = ask("v0"); !isRefused(next); next = ask("v" + playing.size())) {
       next.bidding = true;
       playing.add(next);
-      rig.run(joinGapMs);
     }
     rig.run(12_000);
   }

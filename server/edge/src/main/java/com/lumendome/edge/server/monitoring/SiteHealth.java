@@ -2,7 +2,7 @@ package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.site.Fitness;
 import com.lumendome.edge.site.Site;
-import com.lumendome.edge.site.lease.LinkStatus;
+import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
 /**
- * Says when a site lacks the registrars, the link or the ticket key that it needs to serve viewers.
+ * Says when a site lacks the registrars, a sibling or the ticket key that it needs to serve viewers.
  */
 public final class SiteHealth implements AutoCloseable {
   /** It looks once a second. A key that is being rolled out, or a short pause, is no news. */
@@ -26,7 +26,6 @@ public final class SiteHealth implements AutoCloseable {
 
   private static final String KEYS = "the file of ticket keys";
   private static final String SIBLINGS = "the rest of its site";
-  private static final String LEASE = "its lease on the link";
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
@@ -41,8 +40,7 @@ public final class SiteHealth implements AutoCloseable {
   private record Contact(
       List<List<String>> unreachable,
       boolean othersMayDoBetter,
-      boolean lacksLease,
-      LinkStatus link,
+      List<String> silentSiblings,
       long atUs) {}
 
   private final Node node;
@@ -56,7 +54,7 @@ public final class SiteHealth implements AutoCloseable {
 
   /** For a site whose loop runs. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
-  public SiteHealth(Node node, Site site, LongFunction<LinkStatus> link, NodeAccess access) {
+  public SiteHealth(Node node, Site site, NodeAccess access) {
     this.node = node;
     this.access = access;
     // No group counts as unreachable in a site's first lease.
@@ -69,8 +67,7 @@ public final class SiteHealth implements AutoCloseable {
                         new Contact(
                             site.unreachableRegistrars(nowUs),
                             site.othersMayDoBetter(),
-                            site.lacksLease(),
-                            link.apply(nowUs),
+                            site.silentSiblings(),
                             nowUs))
                 .thenAccept(contact -> timer.execute(() -> look(contact))),
         1,
@@ -104,7 +101,7 @@ public final class SiteHealth implements AutoCloseable {
     lookAtKeys();
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
-    lookAtLink(contact.link(), contact.lacksLease());
+    lookAtSiblings(contact.silentSiblings());
     hasHadRegistrars |=
         contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
     for (List<String> group : groups) {
@@ -126,20 +123,12 @@ public final class SiteHealth implements AutoCloseable {
     }
   }
 
-  private void lookAtLink(LinkStatus link, boolean lacksLease) {
-    if (failsLong(SIBLINGS, !link.silent().isEmpty())) {
+  private void lookAtSiblings(List<String> silent) {
+    if (failsLong(SIBLINGS, !silent.isEmpty())) {
       String why =
-          "it does not hear %s, for which a part of the link stays set aside"
-              .formatted(String.join(", ", link.silent()));
+          "it does not hear %s, whose part of the link stays set aside"
+              .formatted(String.join(", ", silent));
       node.parts().isSilent(SIBLINGS, why);
-    }
-    if (lacksLease) {
-      String why =
-          "the machine that divides the link of %s does not answer, or their cluster files list other edges"
-              .formatted(link.site());
-      node.parts().isSilentAndStopsNode(LEASE, why);
-    } else {
-      node.parts().works(LEASE);
     }
   }
 

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteStatus;
-import com.lumendome.edge.site.lease.LinkStatus;
+import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import org.jspecify.annotations.Nullable;
 

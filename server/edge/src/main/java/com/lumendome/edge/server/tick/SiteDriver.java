@@ -7,7 +7,7 @@ import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.lease.LinkStatus;
+import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import com.lumendome.machine.PeerMachine;

@@ -7,7 +7,7 @@ import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
-import com.lumendome.edge.site.lease.LinkStatus;
+import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.viewings.ExperienceTotals;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;

@@ -29,8 +29,6 @@ public final class LinkBudget {
 
   private final List<LinkSlice> slices = new ArrayList<>();
   private double bytesPerSecond;
-  private boolean leaseIsLost;
-  private boolean leased = true;
   private boolean started;
   private long openedAtUs;
   private long fromUs;
@@ -74,9 +72,8 @@ public final class LinkBudget {
   }
 
   /** Gives the tick that has just opened its bytes. */
-  public void fill(LinkShare share) {
-    bytesPerSecond = share.slice() * PAYLOAD_SHARE;
-    leased = share.leased();
+  public void fill(double wireBytesPerSecond) {
+    bytesPerSecond = wireBytesPerSecond * PAYLOAD_SHARE;
     settleSlices();
     long bytes = (long) (bytesPerSecond * (untilUs - fromUs) / 1e6);
     // Overhead never takes a whole tick, so that a flood of it cannot stop the base layer.
@@ -84,15 +81,6 @@ public final class LinkBudget {
     owed = Math.min(owed - repaid, (long) bytesPerSecond);
     left = bytes - repaid;
     peerBytes = 0;
-  }
-
-  /** Says whether a lease has been lacking for so long that viewers should not wait for one. */
-  public void giveUpOnLease(boolean lost) {
-    leaseIsLost = lost;
-  }
-
-  boolean leaseIsLost() {
-    return leaseIsLost;
   }
 
   /** Gives up all but so much of what the tick has left. */
@@ -159,10 +147,6 @@ public final class LinkBudget {
 
   public long left() {
     return left;
-  }
-
-  public boolean isLeased() {
-    return leased;
   }
 
   /** What this tick pays for the overhead of earlier ones. */

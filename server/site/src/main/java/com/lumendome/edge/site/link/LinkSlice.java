@@ -27,9 +27,6 @@ public final class LinkSlice {
   }
 
   void spendOnGrant(int bytes) {
-    if (!tick.isLeased()) {
-      throw new IllegalStateException("a grant needs a lease on the link");
-    }
     spend(bytes);
     grantedBytes += bytes;
   }
@@ -56,11 +53,6 @@ public final class LinkSlice {
     return tick.untilUs();
   }
 
-  /** See {@link LinkBudget#giveUpOnLease}. */
-  public boolean leaseIsLost() {
-    return tick.leaseIsLost();
-  }
-
   public long left() {
     return own + tick.left();
   }
@@ -79,7 +71,7 @@ public final class LinkSlice {
   }
 
   boolean mayGrant(int bytes) {
-    return tick.isLeased() && bytes <= left();
+    return bytes <= left();
   }
 
   private void spend(int bytes) {

@@ -39,7 +39,7 @@ public final class Capacity {
     this.linkBytesPerSecond = linkBytesPerSecond;
   }
 
-  /** Follows a change of the link, or of this machine's slice of it. */
+  /** Follows a change of the link, or of this machine's share of it. */
   public void resize(double bytesPerSecond) {
     linkBytesPerSecond = Math.max(1, bytesPerSecond);
   }

@@ -21,7 +21,7 @@ public final class NeighborWatch {
   private static final long REPORT_EVERY_US = 100_000;
 
   /** Three reports are missing. A player asks its standby after as long a silence. */
-  private static final long LOST_US = 350_000;
+  static final long LOST_US = 350_000;
 
   /** Longer than a viewer looks for a site after it was last heard. */
   private static final long VIEWERS_KEPT_US = 6_000_000;
@@ -225,9 +225,13 @@ public final class NeighborWatch {
     return !neighbors.contains(id) && awakeUs - Math.max(neededAtUs, site.reliedOnAtUs) > FORGET_US;
   }
 
-  /** Whether any site could lose its viewers to this one. */
-  public boolean any() {
-    return !sites.isEmpty();
+  long awakeUs() {
+    return awakeUs;
+  }
+
+  /** Whether any other site could lose its viewers to this one. */
+  public boolean anyOtherSite() {
+    return !siblings.containsAll(sites.keySet());
   }
 
   /** Its neighbors, and the sites whose neighbor it is. */
@@ -265,17 +269,16 @@ public final class NeighborWatch {
     return places;
   }
 
+  /** Whether that machine says that it would admit a newcomer. One that has yet to speak may. */
+  boolean mayTakeNewcomers(String id) {
+    Watched site = watched(id);
+    return site.last == null || site.last.offer.room() == Room.NEWCOMERS;
+  }
+
   /** The sites that have had this viewer lately. */
   public List<String> lateSitesOf(String viewer) {
     long key = ViewerKey.of(viewer);
     return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(key)));
-  }
-
-  /** How many other machines of the site are well, and have a lower id than this. */
-  public long siblingsBefore(String self) {
-    return siblings.stream()
-        .filter(id -> id.compareTo(self) < 0 && !anyInTrouble(List.of(id)))
-        .count();
   }
 
   public boolean anyInTrouble(List<String> ids) {
@@ -322,33 +325,27 @@ public final class NeighborWatch {
     for (String id : neighbors) {
       Watched site = watched(id);
       SiteReport report = site.latest();
-      unheard += report == null || siblings.contains(id) ? 0 : site.unheard(report);
+      unheard += report == null ? 0 : site.unheard(report);
     }
     return unheard;
   }
 
   public boolean servedByDrainingSite(String viewer) {
-    return isServed(ViewerKey.of(viewer), Condition.DRAINING, List.of());
+    return isServed(ViewerKey.of(viewer), Condition.DRAINING);
   }
 
   public boolean servedByWellSite(String viewer) {
-    return isServed(ViewerKey.of(viewer), Condition.WELL, List.of());
+    return isServed(ViewerKey.of(viewer), Condition.WELL);
   }
 
-  /** The same by its {@link ViewerKey}, and without this site's own machines. */
-  public boolean servedByAnotherSite(long viewer) {
-    return isServed(viewer, Condition.WELL, siblings);
-  }
-
-  private boolean isServed(long viewer, Condition by, List<String> except) {
+  private boolean isServed(long viewer, Condition by) {
     for (Map.Entry<String, Watched> site : sites.entrySet()) {
       SiteReport report = site.getValue().latest();
       Roll roll = site.getValue().rolls.peekFirst();
       if (report != null
           && report.condition == by
           && roll != null
-          && roll.report.lists(viewer)
-          && !except.contains(site.getKey())) {
+          && roll.report.lists(viewer)) {
         return true;
       }
     }

@@ -81,7 +81,7 @@ public final class SiteLists {
   }
 
   /**
-   * For a newcomer to a full site. The siblings' room is for a failover, and by the time that each
+   * For a newcomer to a full machine. A full sibling's room is for a failover, and by the time that each
    * of them had refused it, it would have to ask one as a last resort.
    */
   public List<SiteMessage> messagesWithSiblingsFull(Hello hello) {
@@ -95,7 +95,7 @@ public final class SiteLists {
   }
 
   private Neighbors withSiblingsFull(Neighbors list) {
-    Set<String> full = siblings.stream().map(neighborAddresses::get).collect(toSet());
+    Set<String> full = siblings.stream().filter(id -> !watch.mayTakeNewcomers(id)).map(neighborAddresses::get).collect(toSet());
     return new Neighbors(
         list.sites().stream()
             .map(it -> full.contains(it.address()) ? new Neighbor(it.address(), 0) : it)

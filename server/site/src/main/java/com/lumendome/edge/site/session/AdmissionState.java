@@ -1,7 +1,6 @@
 package com.lumendome.edge.site.session;
 
 import java.util.List;
-import java.util.OptionalLong;
 
 /** On what ground a viewer is at a site. {@code Admission} keeps it up to date. */
 public final class AdmissionState {
@@ -13,7 +12,7 @@ public final class AdmissionState {
     RESIDENT,
     /** Its home has steered it here. */
     GUEST,
-    /** It came from a site that is in trouble. */
+    /** It came from a machine that is in trouble. */
     DISPLACED,
     /** No neighbor would take it. */
     STRANDED,
@@ -21,7 +20,7 @@ public final class AdmissionState {
     UNCONFIRMED
   }
 
-  /** The sites that had the viewer just before it came. */
+  /** The machines that had the viewer just before it came. */
   public final List<String> lateSites;
 
   public Ground ground;
@@ -32,31 +31,12 @@ public final class AdmissionState {
   public double baseBytesPerSecond;
   public boolean baseOnly;
 
-  /** Until then a sibling may turn out to have given the same place away. */
-  private OptionalLong contestedUntilUs = OptionalLong.empty();
-
   public AdmissionState(
       Ground ground, List<String> lateSites, double baseBytesPerSecond, long nowUs) {
     this.ground = ground;
     this.lateSites = lateSites;
     this.baseBytesPerSecond = baseBytesPerSecond;
     confirmedAtUs = nowUs;
-  }
-
-  public void contestUntil(long untilUs) {
-    contestedUntilUs = OptionalLong.of(untilUs);
-  }
-
-  public boolean isContested(long nowUs) {
-    return nowUs < contestedUntilUs.orElse(nowUs);
-  }
-
-  public void makeFirm() {
-    contestedUntilUs = OptionalLong.empty();
-  }
-
-  public boolean isFirm() {
-    return contestedUntilUs.isEmpty();
   }
 
   boolean overstayed(long nowUs) {

@@ -389,9 +389,7 @@ public final class Session {
   /** Decides whether this tick may grant to the viewer, and tells it of a change at once. */
   private void checkSeat(LinkSlice tick, long nowUs) {
     Standing latest = Standing.WAITING;
-    if (seat != null && tick.leaseIsLost()) {
-      latest = Standing.CUT_OFF;
-    } else if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
+    if (seat != null && seat.covers(tick.fromUs(), tick.untilUs())) {
       boolean enters = standing == Standing.SEATED || site.counts().tickSeatsMore();
       latest = enters ? Standing.SEATED : Standing.WAITING;
     } else if (seat != null && seat.unreachable(nowUs)) {

@@ -14,7 +14,7 @@ class LinkBudgetTest {
     LinkSlice running = budget.addSlice();
     LinkSlice paused = budget.addSlice();
     budget.open(0, 0);
-    budget.fill(LinkShare.whole(1e6, 2));
+    budget.fill(1e6);
     long bytes = budget.left();
     budget.divide(new long[] {1_000, bytes - 1_000});
 

@@ -12,7 +12,7 @@ class SiteMeterTest {
     SiteMeter meter = new SiteMeter();
     for (long nowUs = 0; nowUs < 2_000_000; nowUs += LinkBudget.TICK_US) {
       budget.open(0, nowUs);
-      budget.fill(new LinkShare(nowUs < 1_500_000 ? 3e6 : 1e6, true, 4e6, 10, 2, LinkDemand.NONE));
+      budget.fill(nowUs < 1_500_000 ? 3e6 : 1e6);
       meter.record(budget);
     }
     assertThat(meter.linkRate()).isCloseTo(2e6 * LinkBudget.PAYLOAD_SHARE, withinPercentage(0.1));

@@ -1,0 +1,164 @@
+package com.lumendome.edge.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.lumendome.edge.site.link.MachineShare;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.LocalCluster;
+import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.map.MapState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rates are in MB a second, so a link of 800 Mbps has 100. */
+class ShareFollowerTest {
+  @TempDir Path folder;
+  private String head = "";
+
+  /** A machine, and its own copy of the log. */
+  private static final class Machine {
+    final MemoryLog log;
+    final AtomicReference<MachineShare> share = new AtomicReference<>(MachineShare.NONE);
+
+    Machine(String id, ClusterFile file, MemoryLog log) {
+      this.log = log;
+      new ShareFollower(id, log, () -> running(id, file), share::set).start();
+    }
+
+    private ClusterFile running(String id, ClusterFile file) {
+      MapEdition map = MapState.in(log).forNode(id);
+      return map.version() == 0 ? file : file.withMap(map, file.settings().data());
+    }
+
+    double rate() {
+      return share.get().rate() / 1e6;
+    }
+  }
+
+  @BeforeEach
+  void create() throws IOException {
+    LocalCluster.create(folder.resolve("cluster.yaml"), 1);
+    String text = Files.readString(folder.resolve("cluster.yaml"));
+    head = text.substring(0, text.indexOf("\nsites:"));
+  }
+
+  @Test
+  void sharesFallAtAnEditAndRiseOnlyOnceItIsConfirmed() throws IOException {
+    MemoryLog log = founded(site(2, 800, 101));
+    Machine old = new Machine("m1", site(2, 800, 101), log);
+    assertThat(old.share).hasValue(new MachineShare(50e6, 51, 2));
+
+    edit(2, site(3, 2_400, 90)).accept(log);
+    Machine added = new Machine("m3", site(3, 2_400, 90), log);
+    assertThat(old.share).hasValue(new MachineShare(50e6, 30, 3));
+    assertThat(added.rate()).isZero();
+
+    MapState.confirm(log, 2).join().orThrow();
+    assertThat(List.of(old.share.get(), added.share.get()))
+        .containsOnly(new MachineShare(100e6, 30, 3));
+  }
+
+  /** Its disk and its file are from when it had the link to itself. */
+  @Test
+  void aMachineHasNoShareUntilItHasCaughtUp() throws IOException {
+    MemoryLog log = founded(site(1, 800, 1_000));
+    log.setCaughtUp(false);
+    Machine restored = new Machine("m1", site(1, 800, 1_000), log);
+    edit(2, site(2, 800, 100)).accept(log);
+    assertThat(restored.rate()).isZero();
+
+    MapState.confirm(log, 2).join().orThrow();
+    log.setCaughtUp(true);
+    assertThat(restored.share).hasValue(new MachineShare(50e6, 50, 2));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 36", "4, 12"})
+  void besideTheLastReleaseItHasOnlyTheFloorThatItsKeeperSetsAside(int machines, double floor)
+      throws IOException {
+    MemoryLog log = new MemoryLog().beforeGate();
+    Machine upgraded = new Machine("m1", site(machines, 800, 100), log);
+    await().until(() -> upgraded.rate() > 0);
+    assertThat((float) upgraded.rate()).isEqualTo((float) floor);
+
+    FormatGate.pass(log).join().orThrow();
+    assertThat(upgraded.rate()).isEqualTo(100.0 / machines);
+  }
+
+  /** As with {@code map apply}, an edit is confirmed only once every copy has it. */
+  @Test
+  void howeverFarEachCopyLagsTheSharesFitTheLinkAndTheCapacity() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    ClusterFile confirmed = site(4, 800, 100);
+    List<Machine> machines = new ArrayList<>();
+    for (int n = 1; n <= 4; n++) {
+      machines.add(new Machine("m" + n, confirmed, founded(confirmed)));
+    }
+    List<Consumer<MemoryLog>> entries = new ArrayList<>();
+    int[] applied = new int[machines.size()];
+    ClusterFile latest = confirmed;
+    int version = 1;
+    int confirmations = 0;
+    for (int step = 0; step < 1_000; step++) {
+      int next = random.nextInt(machines.size());
+      if (applied[next] < entries.size() && random.nextInt(20) > 0) {
+        entries.get(applied[next]++).accept(machines.get(next).log);
+      } else if (!latest.equals(confirmed)
+          && IntStream.of(applied).allMatch(it -> it == entries.size())) {
+        int done = version;
+        entries.add(log -> MapState.confirm(log, done).join().orThrow());
+        confirmed = latest;
+        confirmations++;
+      } else if (random.nextInt(4) == 0) {
+        latest = site(random.nextInt(1, 5), random.nextInt(80, 8_000), random.nextInt(1, 400));
+        entries.add(edit(++version, latest));
+      }
+      assertThat(machines.stream().mapToDouble(Machine::rate).sum())
+          .isLessThan(confirmed.site("m1").linkMbps() / 8 + 1e-6);
+      assertThat(machines.stream().mapToInt(it -> it.share.get().places()).sum())
+          .isLessThanOrEqualTo(confirmed.site("m1").viewers());
+    }
+    assertThat(confirmations).isGreaterThan(20);
+  }
+
+  private static MemoryLog founded(ClusterFile map) {
+    MemoryLog log = new MemoryLog();
+    MapState.propose(log, 1, MapEdition.pack(map), List.of()).join().orThrow();
+    return log;
+  }
+
+  private static Consumer<MemoryLog> edit(int version, ClusterFile map) {
+    String packed = MapEdition.pack(map);
+    return log -> MapState.propose(log, version, packed, List.of("m1", "m3")).join().orThrow();
+  }
+
+  private ClusterFile site(int machines, int linkMbps, int capacity) throws IOException {
+    String edges =
+        IntStream.rangeClosed(1, machines)
+            .mapToObj(
+                n ->
+                    "{id: m%d, address: '127.0.0.1:%d', viewer_address: '127.0.0.1:%d'}"
+                        .formatted(n, 2 * n, 2 * n + 1))
+            .collect(Collectors.joining(", "));
+    String text =
+        "%s%nsites: [{id: oslo, link_mbps: %d, capacity: %d, edges: [%s]}]%n"
+            .formatted(head, linkMbps, capacity, edges);
+    return ClusterFile.read(Files.writeString(folder.resolve("edit.yaml"), text));
+  }
+}
