@@ -1,4 +1,4 @@
-# A graceful restart of one machine sends some viewers to another site (open)
+# A graceful restart of one machine sends some viewers to another site
 
 **Found by** [new draws of chance](../one-way-to-measure.md) in the simulator. The test had passed by the luck of its seed: at commit `06140673`, 4 of seeds 5 to 12 fail it.
 
@@ -6,4 +6,6 @@
 
 **Cause.** Not traced. The likely one is that the sibling still counts a place at the draining machine for a viewer who has already moved.
 
-**Test.** `MachinesStoriesTest.soDoThoseOfAMachineThatIsRestartedGracefully` plays ten seeds, and is marked as a known bug.
+**Fixed** by [fixed shares](../fixed-shares.md): a machine takes whom its sibling had without counting that sibling's places. A few still left then, for another reason. They had been refused as newcomers by the other machine, and a player avoided such a site for 5 s. It now forgets a refusal once it is served.
+
+**Test.** `MachinesStoriesTest.soDoThoseOfAMachineThatIsRestartedGracefully` plays ten seeds.

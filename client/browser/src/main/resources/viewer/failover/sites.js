@@ -134,7 +134,7 @@ export class KnownSites {
   }
 
   atEase() {
-    for (const site of this.#sites.values()) Object.assign(site, AT_EASE);
+    for (const site of this.#sites.values()) Object.assign(site, AT_EASE, { refusedAtMs: -Infinity });
   }
 
   /** @param {string} address @param {number} nowMs */
@@ -149,12 +149,8 @@ export class KnownSites {
 
   /** @param {string} address @param {number} nowMs */
   isPoor(address, nowMs) {
-    return this.isPoorStandby(address, nowMs) || nowMs - this.#site(address).refusedAtMs < POOR_MS;
-  }
-
-  /** A site that has had no place for a newcomer may well have one in a failover. @param {string} address @param {number} nowMs */
-  isPoorStandby(address, nowMs) {
-    return (this.#site(address).room === 0 && address !== this.#keeper) || this.hasFailed(address, nowMs);
+    const { room, failedAtMs, refusedAtMs } = this.#site(address);
+    return (room === 0 && address !== this.#keeper) || nowMs - Math.max(failedAtMs, refusedAtMs) < POOR_MS;
   }
 
   /**

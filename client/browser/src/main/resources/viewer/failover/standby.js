@@ -69,6 +69,6 @@ export class StandbyKeeper {
 
   /** Room counts first. A neighbor of the playing site can also say whether that is alive. @param {string} address @param {Connection} playing @param {number} nowMs */
   #cost(address, playing, nowMs) {
-    return 2 * Number(this.#parts.sites.isPoorStandby(address, nowMs)) + Number(!playing.neighbors.includes(address));
+    return 2 * Number(this.#parts.sites.isPoor(address, nowMs)) + Number(!playing.neighbors.includes(address));
   }
 }

@@ -197,6 +197,8 @@ final class KnownSites {
     for (Entry site : sites.values()) {
       site.vainTries = 0;
       site.burdened = false;
+      // One that had no place for a newcomer may have one in a failover, which its room tells.
+      site.refusedAtUs = LONG_AGO;
     }
   }
 
@@ -210,12 +212,9 @@ final class KnownSites {
   }
 
   boolean isPoor(String address, long nowUs) {
-    return isPoorStandby(address, nowUs) || nowUs - entry(address).refusedAtUs < POOR_US;
-  }
-
-  /** A site that has had no place for a newcomer may well have one in a failover. */
-  boolean isPoorStandby(String address, long nowUs) {
-    return (entry(address).room == 0 && !address.equals(keeper)) || hasFailed(address, nowUs);
+    Entry site = entry(address);
+    return (site.room == 0 && !address.equals(keeper))
+        || nowUs - Math.max(site.failedAtUs, site.refusedAtUs) < POOR_US;
   }
 
   /** For a player that no site is failing. */

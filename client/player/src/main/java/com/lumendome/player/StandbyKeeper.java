@@ -114,7 +114,7 @@ final class StandbyKeeper {
 
   /** A neighbor of the playing site can say whether that is alive, even if it has no room. */
   private Comparator<String> order(SiteConnection playing, long nowUs) {
-    return Comparator.comparing((String address) -> sites.isPoorStandby(address, nowUs))
+    return Comparator.comparing((String address) -> sites.isPoor(address, nowUs))
         .thenComparing(address -> !playing.hasNeighbor(address));
   }
 }

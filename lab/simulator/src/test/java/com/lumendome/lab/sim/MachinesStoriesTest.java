@@ -8,7 +8,6 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -58,9 +57,8 @@ class MachinesStoriesTest {
     assertThat(sitesThatGranted()).isNotEmpty().doesNotContain("s2");
   }
 
-  /** About half of all seeds fail, so it plays ten, from the class's own on. */
+  /** It plays ten seeds, from the class's own on, since chance decides who is refused. */
   @Test
-  @KnownBug(journal = "drained-viewers-leave-the-site", failsWith = "s2")
   void soDoThoseOfAMachineThatIsRestartedGracefully() throws IOException {
     for (int end = seed + 10; seed < end; seed++) {
       theViewersOfAMachineThatFailsStayInTheSite(2, "do: restart, target: s1-1, graceful: true");
