@@ -107,6 +107,7 @@ the fix, what was tried in vain, and its test.
 | [The CPU governor](cpu-governor.md) | One controller for overload, and the far full site won back |
 | [Shards](shards.md) | A site on many cores, each shard on its sockets' thread |
 | [The machines of a site](machines-of-a-site.md) | Leased slices of one link, floors, and what spin found |
+| [Fixed shares](fixed-shares.md) | Equal parts from the log replace the keeper, for 0.04 dB |
 | [The ticket rush](ticket-rush.md) | Native RSA, and ES256 |
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
 | [Showings](showings.md) | A showing's clock, and how players keep to it |

@@ -188,7 +188,8 @@ final class SiteProgram implements Program, SiteLog {
 
   /** It starts on the map of that moment, and follows the later ones. */
   private void followShare(Site started, Host host) {
-    started.share(MachineShare.of(spec.machines(), spec.id(), wireBytesPerSecond(), spec.capacity()));
+    started.share(
+        MachineShare.of(spec.machines(), spec.id(), wireBytesPerSecond(), spec.capacity()));
     for (MapEdit edit : world.settings().weather().mapEdits()) {
       if (edit.machine().equals(spec.id())) {
         double link = wireBytesPerSecond() * edit.linkShare();

@@ -9,7 +9,6 @@ import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SiteMachines;
 import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.Seat;

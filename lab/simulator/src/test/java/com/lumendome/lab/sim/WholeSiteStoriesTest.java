@@ -132,7 +132,9 @@ class WholeSiteStoriesTest {
     String fault =
         "faults: [{at_s: 5, do: isolate, from: cluster, for_s: 18, target: %s}]".formatted(machine);
 
-    check(scenario(besideBergen(edges) + fault, names(160), n -> n < 120 ? 3 + n * 0.15 : n * 0.2, 40));
+    check(
+        scenario(
+            besideBergen(edges) + fault, names(160), n -> n < 120 ? 3 + n * 0.15 : n * 0.2, 40));
 
     assertThat(welcomedByOslo(21)).as("before the cut ends").isLessThanOrEqualTo(80);
     assertThat(welcomedByOslo(39)).isEqualTo(80);
@@ -156,7 +158,8 @@ class WholeSiteStoriesTest {
   void aFullSiteSendsEveryBaseLayerBesideADeadMachine(int edges, boolean registrarsRun)
       throws IOException {
     String fault = "do: crash, target: oslo-2";
-    for (String registrar : registrarsRun ? List.<String>of() : List.of("registrar1", "registrar2")) {
+    for (String registrar :
+        registrarsRun ? List.<String>of() : List.of("registrar1", "registrar2")) {
       fault += "}, {at_s: 15, do: crash, target: " + registrar;
     }
     check(scenario(fullSite(edges, fault), names(25), n -> 4 + n * 0.3, 36));

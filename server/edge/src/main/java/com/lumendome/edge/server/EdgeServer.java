@@ -27,9 +27,9 @@ import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.site.link.MachineShare;
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.viewings.SiteInsight;
 import com.lumendome.edge.viewings.ViewingDesk;
 import com.lumendome.edge.viewings.Viewings;
@@ -233,8 +233,7 @@ public final class EdgeServer {
             counted("lumen.cache.link.in.bytes"),
             counted("lumen.cache.link.out.bytes"));
     return await(
-        node.loop()
-            .call(_ -> driver.status(linkStatus(), meters, fill, viewings.totals())));
+        node.loop().call(_ -> driver.status(linkStatus(), meters, fill, viewings.totals())));
   }
 
   private long counted(String counter) {
@@ -259,7 +258,8 @@ public final class EdgeServer {
       return Optional.of("it is catching up with the control log");
     }
     if (await(node.loop().call(_ -> driver.site().share())).rate() == 0) {
-      return Optional.of("no confirmed map has given it a part of the link; repeat 'lumen map apply'");
+      return Optional.of(
+          "no confirmed map has given it a part of the link; repeat 'lumen map apply'");
     }
     if (log.followsLeader() && !await(node.loop().call(_ -> driver.site().hasHeardRegistrars()))) {
       return Optional.of("the first registrars are running, but it has yet to reach them");

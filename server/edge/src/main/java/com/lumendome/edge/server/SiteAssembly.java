@@ -4,7 +4,6 @@ import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.machine.PeerMachine;
-import com.lumendome.machine.Peers;
 import com.lumendome.node.fleet.FleetGossip;
 import com.lumendome.node.fleet.HeldShows;
 import java.util.function.IntSupplier;
@@ -24,8 +23,7 @@ public final class SiteAssembly {
 
   private final Parts parts;
 
-  public SiteAssembly(
-SiteConfig config, Parts parts, SiteSurroundings surroundings) {
+  public SiteAssembly(SiteConfig config, Parts parts, SiteSurroundings surroundings) {
     this.parts = parts;
     surroundings.tell(parts.site);
     parts.cache.useShare(() -> config.wireBytesPerSecond() / Math.max(1, parts.viewers.getAsInt()));

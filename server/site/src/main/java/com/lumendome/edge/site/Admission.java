@@ -159,7 +159,8 @@ final class Admission {
     Ground ground = groundOf(lateSites, !watch.roomForNewcomers());
     boolean admitted;
     if (lateSites.stream().anyMatch(siblings.ids()::contains)) {
-      // It adds nothing to the site. A crash shows in the reports later than its first viewers come.
+      // It adds nothing to the site. A crash shows in the reports later than its first viewers
+      // come.
       admitted = need == Need.NEWCOMER ? own() < limits.places() && fits(rate) : makeRoom(rate);
     } else if (need == Need.NEWCOMER || (need == Need.DISPLACED && !hasReserveFor(ground))) {
       admitted = false;
@@ -198,7 +199,9 @@ final class Admission {
         : null;
   }
 
-  /** Call it before a welcome, with a better figure for the base layer. False if that is too much. */
+  /**
+   * Call it before a welcome, with a better figure for the base layer. False if that is too much.
+   */
   boolean confirm(AdmissionState place, double rate) {
     double more = rate - place.baseBytesPerSecond;
     boolean isNew = place.lateSites.isEmpty();
@@ -234,7 +237,8 @@ final class Admission {
   /** How many more newcomers fit. Guests take no places. */
   int vacancies() {
     long free = limits.places() - own() - siblings.excessViewers();
-    return (int) Math.clamp(free, Integer.MIN_VALUE, parted || siblings.areUnknown() ? 0 : limits.places());
+    return Math.clamp(
+        free, Integer.MIN_VALUE, parted || siblings.areUnknown() ? 0 : limits.places());
   }
 
   /** How many more displaced viewers fit. A troubled sibling's need no places. */
@@ -399,7 +403,9 @@ final class Admission {
     return limits.reserve() * usualBaseRate;
   }
 
-  /** Leaves room for a lost sibling's viewers, and counts what the siblings hold past their part. */
+  /**
+   * Leaves room for a lost sibling's viewers, and counts what the siblings hold past their part.
+   */
   private double rateBesideSiblings(double each) {
     double survivable = limits.survivableRate(each);
     double most =

@@ -125,7 +125,8 @@ final class Arrivals {
       place =
           session.hello.can(Ability.INVITED)
               ? admitInvited(session, rate, draining, nowUs)
-              : admission.admit(session, draining ? session.hello.need() : need, rate, draining, nowUs);
+              : admission.admit(
+                  session, draining ? session.hello.need() : need, rate, draining, nowUs);
     }
     if (place == null) {
       refuse(session, nowUs);
@@ -169,7 +170,9 @@ final class Arrivals {
     Hello hello = session.hello;
     List<SiteMessage> burst =
         new ArrayList<>(
-            hello.need() == Need.NEWCOMER && !hello.can(Ability.INVITED) && admission.vacancies() <= 0
+            hello.need() == Need.NEWCOMER
+                    && !hello.can(Ability.INVITED)
+                    && admission.vacancies() <= 0
                 ? siteLists.messagesWithSiblingsFull(hello)
                 : siteLists.messagesFor(hello));
     if (session.hedges) {

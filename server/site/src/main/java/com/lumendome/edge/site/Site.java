@@ -171,8 +171,8 @@ public final class Site implements PeerMachine {
     line = new WaitingLine(admission, watch, roster);
     arrivals =
         new Arrivals(
-            config, ports, roster, admission, line, baseRates, steering, standbys,
-            siteLists, paces);
+            config, ports, roster, admission, line, baseRates, steering, standbys, siteLists,
+            paces);
   }
 
   private Shard newShard(Allocator allocator) {

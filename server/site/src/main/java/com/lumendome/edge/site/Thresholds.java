@@ -43,7 +43,8 @@ public record Thresholds(int places, int reserve, double baseRate, int machines)
    * cannot be split, so this counts in whole ones.
    */
   double survivableRate(double each) {
-    long viewers = (long) (baseRate / each) * (machines - 1) / machines;
+    long whole = (long) (baseRate / each);
+    long viewers = whole * (machines - 1) / machines;
     return machines == 1 ? baseRate : Math.min(baseRate, (Math.max(1, viewers) + ROUNDING) * each);
   }
 
@@ -51,6 +52,7 @@ public record Thresholds(int places, int reserve, double baseRate, int machines)
   double rateBeside(double silentRate, double each) {
     double whole = Math.min(baseRate, (Math.floor(baseRate / each) + ROUNDING) * each);
     double survivable = survivableRate(each);
-    return survivable + Math.max(0, (whole - survivable) * (1 - silentRate / Math.max(1, survivable)));
+    return survivable
+        + Math.max(0, (whole - survivable) * (1 - silentRate / Math.max(1, survivable)));
   }
 }

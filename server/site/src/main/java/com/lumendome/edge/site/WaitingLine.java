@@ -71,7 +71,7 @@ final class WaitingLine {
     }
 
     boolean isGone(long nowUs) {
-      return refused.inUse().open() && !isAway
+      return (refused.inUse().open() && !isAway)
           ? nowUs - KEPT_US > calledAtUs
           : nowUs > expectedByUs;
     }

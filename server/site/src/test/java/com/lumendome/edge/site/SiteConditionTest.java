@@ -10,8 +10,6 @@ import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.node.config.SteeringMode;
-import com.lumendome.protocol.SiteMessage.Beat;
-import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.Hello.Need;
 import java.util.Map;
 import java.util.OptionalInt;

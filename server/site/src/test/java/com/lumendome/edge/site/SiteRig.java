@@ -6,7 +6,6 @@ import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
-import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.media.Bitrates;

@@ -1,7 +1,6 @@
 package com.lumendome.edge.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
@@ -23,7 +22,6 @@ import com.lumendome.protocol.SiteMessage.YourTurn;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,6 @@ package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.site.Fitness;
 import com.lumendome.edge.site.Site;
-import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
@@ -15,10 +14,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongFunction;
 
 /**
- * Says when a site lacks the registrars, a sibling or the ticket key that it needs to serve viewers.
+ * Says when a site lacks the registrars, a sibling or the ticket key that it needs to serve
+ * viewers.
  */
 public final class SiteHealth implements AutoCloseable {
   /** It looks once a second. A key that is being rolled out, or a short pause, is no news. */

@@ -342,10 +342,7 @@ public final class NeighborWatch {
     for (Map.Entry<String, Watched> site : sites.entrySet()) {
       SiteReport report = site.getValue().latest();
       Roll roll = site.getValue().rolls.peekFirst();
-      if (report != null
-          && report.condition == by
-          && roll != null
-          && roll.report.lists(viewer)) {
+      if (report != null && report.condition == by && roll != null && roll.report.lists(viewer)) {
         return true;
       }
     }

@@ -42,7 +42,11 @@ public final class SiblingLoads {
   }
 
   public static byte[] encode(int freePlaces, double baseRate) {
-    return ByteBuffer.allocate(BYTES).put(TYPE).putInt(freePlaces).putFloat((float) baseRate).array();
+    return ByteBuffer.allocate(BYTES)
+        .put(TYPE)
+        .putInt(freePlaces)
+        .putFloat((float) baseRate)
+        .array();
   }
 
   public void change(List<String> latest) {

@@ -81,8 +81,8 @@ public final class SiteLists {
   }
 
   /**
-   * For a newcomer to a full machine. A full sibling's room is for a failover, and by the time that each
-   * of them had refused it, it would have to ask one as a last resort.
+   * For a newcomer to a full machine. A full sibling's room is for a failover, and by the time that
+   * each of them had refused it, it would have to ask one as a last resort.
    */
   public List<SiteMessage> messagesWithSiblingsFull(Hello hello) {
     return hearsOfRefuges(hello)
@@ -95,7 +95,11 @@ public final class SiteLists {
   }
 
   private Neighbors withSiblingsFull(Neighbors list) {
-    Set<String> full = siblings.stream().filter(id -> !watch.mayTakeNewcomers(id)).map(neighborAddresses::get).collect(toSet());
+    Set<String> full =
+        siblings.stream()
+            .filter(id -> !watch.mayTakeNewcomers(id))
+            .map(neighborAddresses::get)
+            .collect(toSet());
     return new Neighbors(
         list.sites().stream()
             .map(it -> full.contains(it.address()) ? new Neighbor(it.address(), 0) : it)
