@@ -45,6 +45,7 @@ the fix, what was tried in vain, and its test.
 | [Final delete](final-delete.md) | A store votes only when caught up or proved intact; groups are noted in the stores; a purge rewrites the files |
 | [Show delete](show-delete.md) | Generations that the site names; fingerprints in place of streams on a full disk; a file of room for the purge |
 | [Backup and expiry](backup-and-expiry.md) | A log of deletes beside the keys; a restore never erases a show; two clocks must agree on expiry |
+| [Erasures in the log](erasures-in-the-log.md) | Only the control log decides a delete of traces; backups name eras; a group is sealed before it leaves |
 | [Trace schedules](trace-schedules.md) | Which missing fixes the random schedules of the stores notice |
 | [The operator's tools](operators-tools.md) | A file for each credential, a last good copy of the cluster file, and a drain that outlasts a crash |
 | [Unpublishing](unpublish.md) | Order it by nodes and storage first and clocks last; one request for each read or delete in a bucket |

@@ -6,10 +6,8 @@
 
 **Cause.** The site's only receipt has the lineage of the empty stores, and the copies accept only their own. By reading, the same holds for a delete under 0.6.0, which issued no receipts, if the copies go back before a site has heard upgraded stores.
 
-**Open.** Repeat the deletes of that time.
+**Fix.** [The control log holds the delete](../erasures-in-the-log.md), and both lineages name the log's cluster. Receipts are gone, and a site hands stores nothing.
 
-**Attempt.** With receipts that every lineage accepts, the test below passes. But `aSitesFolderFromOtherStoresErasesNobody` then fails: to the stores, this site looks like one whose folder came from another cluster, where the name is somebody else's. A wrongful erasure cannot be undone, so the rule stays.
+**Failed attempt.** With receipts that every lineage accepts, the test below passed. But to the stores, this site then looked like one whose folder came from another cluster, where the name is somebody else's.
 
-**Left to try.** Sealing receipts with the cluster's authority would tell the two apart, except between clusters that share their keys. It would also let sites erase in rebuilt stores, which only `traces restore` does now.
-
-**Test.** `RestoredFoldersTest.aViewerStaysDeletedThoughTheStoresRanOnEmptyFoldersThen` is expected to fail.
+**Test.** `RestoredFoldersTest.aViewerStaysDeletedThoughTheStoresRanOnEmptyFoldersThen`.

@@ -6,6 +6,8 @@
 
 **Cause.** `CatalogueClient.withTwins` gives every AV1 encoding of the film. `Takedown.of` spares one that another H.264 version on sale uses, and `TracesDeleteCommand.ids` does not.
 
-**Fix.** The fix that widened an id to its twin had caused this. Nothing records which H.264 id a chunk's ticket named, so a twin of several versions is kept. If it has chunks, the command names it and exits with 3.
+**First fix.** Nothing recorded which H.264 id a chunk's ticket had named, so a twin of several versions was kept and named, with status 3. That was only a warning.
 
-**Test.** `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.
+**Fix.** A site saves a trace under the show that the ticket was sold for, in whichever codec it is played. A version's delete then takes exactly its viewers. The warning is left for chunks that lie under a shared twin's own id, as earlier releases saved them: nothing can tell whose those are.
+
+**Tests.** `UploadsAndDeletesTest.theTraceOfAViewerWhoPlaysATwinIsSavedUnderTheTicketsShow`, `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.

@@ -13,8 +13,10 @@ After a pause of 7 s, two of ten came back in one of five tries, since the idle 
 
 **Cause.** The site reads the uploads from its closed sockets. A store turns them away for their old generation, and `TraceRelay.resend` sends them again in the new one.
 
-**Fix.** `TraceRelay` notices when it has stood still for 350 ms, after which players leave a site. Uploads from then, and from the next second, are not moved to a later generation. They hear retry, and only a player that still wants the chunk saved sends it again.
+**First fix.** `TraceRelay` noticed when it had stood still for 350 ms, and moved no upload of that time to a later generation. That guessed from time, and so missed an upload that the network had delayed.
 
-**Not taken.** Retry for every upload of an old generation: each site would then refuse its first chunks of such a show after every start. An upload that the network delays past the delete still counts as a later one, since stores must forget the hashes of what they erase.
+**Fix.** The relay moves no upload at all. A connection keeps the generation in which it opened, until a bid reports bytes that the site sent after it knew of the delete (`UploadFence`). A site takes generations from its copy of the control log, so a new connection hears no retry.
 
-**Test.** `TraceRelayTest.anUploadThatWaitedOutAPauseIsNotMovedPastAShowsDelete`.
+**Not taken.** Accepting the second copy of a chunk as proof that its player is there. Players repeat an upload after 2 s without a receipt, so both copies can be delayed.
+
+**Tests.** `UploadsAndDeletesTest`, `UploadFenceTest`, `TraceRelayTest.anUploadIsNotMovedPastAShowsDelete`.

@@ -6,6 +6,8 @@
 
 **Cause.** `ShowCatalogue.filmToKeep` keeps a show's film only for a twin that is on sale, and `CatalogueClient.withTwins` pairs by the present film alone.
 
-**Fix.** `traces delete` and `viewings` name an unpublished AV1 version of the title that has the same length and no partner left, if it has chunks or records, and exit with 3. Keeping the old film in the catalogue was not taken: the retagged file could then never get a twin.
+**First fix.** `traces delete` and `viewings` named an unpublished AV1 version with no partner left, and exited with 3. That remains for a catalogue in which 0.6.1 has already parted the two.
 
-**Test.** `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`. The note of `viewings` has none.
+**Fix.** The catalogue keeps every film that a show was made from, so the twin stays known, and the delete takes it. New traces are [saved under the ticket's id](delete-takes-other-versions-av1-traces.md) anyway.
+
+**Test.** `WholeFilmTest.aDeleteStillTakesTheTwinOfAFilmThatWasRetagged`.

@@ -6,10 +6,10 @@
 
 **Cause.** No store remembers the delete. Sites do, but cannot repeat it: restored stores save new chunks in the old generation, so the delete would erase those too.
 
-**Open.** A restore of a later backup [names such a show](trace-restore-passes-deleted-show-in-restored-stores.md). Without one, the operator must repeat the delete unprompted.
+**Fix.** [The control log holds the delete](../erasures-in-the-log.md). A store without its witness serves and saves nothing until it has carried out the log's deletes, so it never saves in the old generation.
 
-**Attempt.** Told by a site, a store noted a question, which `status` and exports reported, if it held the show at its start on a disk last used before the delete. That only warned, and stores that restarted before a site had spoken no longer saw that their disk was older. It is not in the product.
+**Failed attempt.** Told by a site, a store noted a question, which `status` and exports reported. That only warned, and stores that restarted before a site had spoken no longer saw that their disk was older.
 
 **Rejected.** Stores that waited for every site at each start could erase safely, but one dead site would stop all saving.
 
-**Test.** `RestoredFoldersTest.aShowStaysDeletedIfASiteKnowsOfIt` is expected to fail.
+**Tests.** `RestoredFoldersTest.aShowStaysDeleted`, `ShowDeleteTest.storesThatAllGoBackEraseAgainBeforeTheyServeAndLoseNothingSavedSince`.

@@ -44,11 +44,9 @@ class CommittedMapTest {
 
     assertThat(InProcess.lumen(old, 3, "viewings")).contains(UNREAD).doesNotContain("has left");
     assertThat(InProcess.lumen(old, 3, "traces delete", "--viewer", "ann"))
-        .contains(UNREAD, "Later uploads under that name will be refused")
+        .contains(UNREAD, "nothing was deleted")
         .doesNotContain("has left");
     assertThat(InProcess.lumen(old, 3, "keys retire-tickets")).contains("nothing was retired");
-    assertThat(InProcess.lumen(old, 3, "traces forget", "--group", "a,b,c"))
-        .contains("nothing was forgotten", UNREAD);
   }
 
   @Test
@@ -64,7 +62,7 @@ class CommittedMapTest {
   }
 
   @Test
-  void withoutTheLogRebuiltStoresAreRestoredOnlyOnTheOperatorsWord() throws IOException {
+  void withoutTheLogRebuiltStoresAreNotRestored() throws IOException {
     String[] stores = {"traces1", "traces2", "traces3"};
     String backup = folder.resolve("backup").toString();
     club.start(stores);
@@ -82,7 +80,7 @@ class CommittedMapTest {
         () ->
             assertThat(InProcess.lumen(old, 3, "traces restore", backup))
                 .contains("nothing was restored", UNREAD));
-    soon(() -> InProcess.lumen(old, 0, "traces restore", backup, "--despite-silent-sites"));
+    InProcess.lumen(old, 3, "traces restore", backup, "--despite-silent-sites");
   }
 
   @Test

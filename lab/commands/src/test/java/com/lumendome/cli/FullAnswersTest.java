@@ -5,11 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Tickets;
@@ -23,7 +20,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -149,42 +145,6 @@ class FullAnswersTest {
     start("s9");
 
     await().atMost(WAIT).untilAsserted(() -> lumen(0, "viewings"));
-  }
-
-  @Test
-  void aGroupIsNotForgottenWhileASiteSendsItUploads() throws IOException {
-    ClusterFile one = cluster;
-    int port = LocalCluster.freePorts(3);
-    List<Member> leaving =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
-            .toList();
-    List<List<Member>> both = List.of(one.traceGroups().getFirst(), leaving);
-    new ClusterFile(one.settings(), one.origins(), one.registrarGroups(), both, one.sites())
-        .write(file);
-    lumen(0, "keys issue");
-    start("s1");
-    one.write(file);
-    start("s2");
-
-    await()
-        .atMost(WAIT)
-        .untilAsserted(
-            () ->
-                assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
-                    .contains("nothing was forgotten", "uploads to the group: s1")
-                    .doesNotContain("s1, s2"));
-    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s1"))
-        .as("a site that answers is not dead")
-        .contains("uploads to the group: s1");
-    nodes.remove("s1").close();
-    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2"))
-        .contains("nothing was forgotten", "--dead-sites s1");
-    assertThat(lumen(2, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s9"))
-        .contains("no site 's9'");
-    assertThat(lumen(3, "traces forget", "--group", "t0,t1,t2", "--dead-sites", "s1"))
-        .as("it goes on to the stores, which are down")
-        .contains("not every group has forgotten");
   }
 
   /** Waits until the log knows that the site is in use. */

@@ -15,7 +15,7 @@ class IdleStoreTest {
     try (InProcessCluster club = new InProcessCluster(folder, 1)) {
       Path inTheWay =
           Files.createDirectories(club.cluster().dataFolder("traces1").resolve("probe"));
-      club.start("traces1", "traces2", "traces3");
+      club.start("registrar1", "registrar2", "traces1", "traces2", "traces3");
       soon(
           () ->
               assertThat(club.lumen(3, "status"))

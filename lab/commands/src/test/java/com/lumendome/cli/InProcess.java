@@ -7,7 +7,6 @@ import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.node.Node;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.Role;
-import com.lumendome.node.map.MapFeed;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.seats.RegistrarServer;
 import com.lumendome.traces.server.TraceServer;
@@ -37,10 +36,7 @@ final class InProcess {
     Node node = new Node(file, id, role);
     switch (role) {
       case EDGE -> new EdgeServer(node, new Auction(), null);
-      case TRACES -> {
-        MapFeed.followOthers(node);
-        TraceServer.start(node);
-      }
+      case TRACES -> TraceServer.start(node);
       case REGISTRAR -> RegistrarServer.start(node);
       case ORIGIN -> {
         OriginServer.install(node);

@@ -36,6 +36,10 @@ final class Procedure implements AutoCloseable {
 
   /** Runs the next command, which must be this one and must succeed. Returns what it printed. */
   String run(String expected, String... options) {
+    return run(0, expected, options);
+  }
+
+  String run(int status, String expected, String... options) {
     MatchResult command = commands.remove();
     assertThat(command.group(1)).isEqualTo(expected);
     String rest = command.group(3);
@@ -44,7 +48,7 @@ final class Procedure implements AutoCloseable {
     }
     rest = (rest + " " + String.join(" ", options)).strip();
     String[] arguments = rest.isEmpty() ? new String[0] : rest.split(" ");
-    return InProcess.lumen(folder.resolve(command.group(2)), 0, expected, arguments);
+    return InProcess.lumen(folder.resolve(command.group(2)), status, expected, arguments);
   }
 
   @Override

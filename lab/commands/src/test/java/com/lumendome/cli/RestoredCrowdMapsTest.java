@@ -34,6 +34,7 @@ class RestoredCrowdMapsTest {
     try (InProcessCluster club = new InProcessCluster(folder, 1)) {
       String wide = Files.readString(club.file());
       Files.writeString(club.file(), wide.replaceFirst("(crowd_map_viewers:).*", "$1 agreed-"));
+      club.start("registrar1", "registrar2");
       club.start(STORES);
       save(club, SHOW, "ann", 0);
       save(club, SHOW, "agreed-bob", 0);
@@ -51,7 +52,7 @@ class RestoredCrowdMapsTest {
           PathUtils.deleteDirectory(club.cluster().dataFolder(store));
         }
         club.start(STORES);
-        soon(() -> club.lumen(0, "traces restore", backup, "--despite-silent-sites"));
+        soon(() -> club.lumen(0, "traces restore", backup));
       }
       club.stop(STORES);
 

@@ -3,13 +3,13 @@ package com.lumendome.cli;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static com.lumendome.cli.RestoredCrowdMapsTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.erasures.Ban;
 import com.lumendome.node.http.OperatorClient;
-import com.lumendome.testing.KnownBug;
+import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.TraceServer;
@@ -18,11 +18,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.apache.commons.io.FileUtils;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,6 +43,7 @@ class RestoredFoldersTest {
   void saveAndCopyFolders() throws IOException {
     club = new InProcessCluster(folder, 1);
     client = new TraceClient(club.cluster());
+    club.start("registrar1", "registrar2");
     startStores();
     for (String viewer : List.of("ann", "bob", "cat")) {
       save(club, SHOW, viewer, 0);
@@ -50,7 +51,7 @@ class RestoredFoldersTest {
     }
     club.stop(STORES);
     for (String store : STORES) {
-      TraceBackupsTest.copy(club.cluster().dataFolder(store), folder.resolve(store));
+      copy(club.cluster().dataFolder(store), folder.resolve(store));
     }
     startStores();
   }
@@ -62,121 +63,96 @@ class RestoredFoldersTest {
   }
 
   @Test
-  void aViewerStaysDeletedIfASiteKnowsOfIt() throws IOException {
-    soon(() -> client.delete(new DeleteRequest("ann", null)));
-    club.start("s1");
-    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
-
+  void aViewerStaysDeleted() throws IOException {
+    client.delete(new DeleteRequest("ann", null));
     restartStoresOnCopies();
-
-    await()
-        .atMost(Duration.ofSeconds(30))
-        .untilAsserted(
-            () -> {
-              List<String> held = new ArrayList<>();
-              client.readStore("traces1", it -> held.add(it.viewer()));
-              assertThat(held).contains("bob");
-              assertThat(held).as("viewers in the store").doesNotContain("ann");
-            });
+    assertThat(exported()).containsExactlyInAnyOrder("bob", "bob", "cat", "cat");
+    soon(
+        () -> {
+          List<String> held = new ArrayList<>();
+          client.readStore("traces1", it -> held.add(it.viewer()));
+          assertThat(held).contains("bob").doesNotContain("ann");
+        });
   }
 
   @Test
-  void aSitesFolderFromOtherStoresErasesNobody() throws IOException {
-    soon(() -> client.delete(new DeleteRequest("ann", null)));
+  void aSitesListFromOtherStoresErasesNobody() throws IOException {
+    Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
+    Files.writeString(records.resolve("erased"), Ban.of("ann", Digest.ZERO).key());
     club.start("s1");
-    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
-    club.stop("s1");
-    restartStoresEmpty();
-    save(club, SHOW, "ann", 0);
-
-    club.start("s1");
-    letTheSiteHearTheStores();
+    soon(() -> club.lumen(0, "viewings"));
+    client.delete(new DeleteRequest("bob", null));
     save(club, SHOW, "ann", 1);
-
-    assertThat(client.count(new DeleteRequest("ann", null))).isEqualTo(2);
+    assertThat(client.count(new DeleteRequest("ann", null))).isEqualTo(3);
   }
 
   @Test
-  void aRestartedSiteRepeatsADeleteInItsShowOnly() throws IOException {
-    soon(() -> client.delete(new DeleteRequest("ann", SHOW.toString())));
-    club.start("s1");
-    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
-    club.stop("s1");
+  void aViewerStaysDeletedInThatShowOnly() throws IOException {
+    client.delete(new DeleteRequest("ann", SHOW.toString()));
     restartStoresOnCopies();
-
-    club.start("s1");
-
     soon(() -> assertThat(client.count(new DeleteRequest("ann", SHOW.toString()))).isZero());
     assertThat(client.count(new DeleteRequest("ann", null))).isOne();
     assertThat(client.count(new DeleteRequest("bob", null))).isEqualTo(2);
   }
 
   @Test
-  @KnownBug(journal = "restored-stores-undo-show-delete", failsWith = "shows in the stores")
-  void aShowStaysDeletedIfASiteKnowsOfIt() throws IOException {
-    soon(() -> client.deleteShow(SHOW.toString(), Instant.now()));
-    club.start("s1");
-    letTheSiteHearTheStores();
-
+  void aShowStaysDeleted() throws IOException {
+    client.deleteShow(SHOW.toString());
     restartStoresOnCopies();
-    letTheSiteHearTheStores();
-
     assertThat(client.shows()).as("shows in the stores").containsExactly(OTHER_SHOW.toString());
   }
 
   @Test
-  void aRestoreNamesADeletedShowThatIsBack() throws IOException {
+  void aRestoreBringsBackJustWhatWasSavedAfterAShowsDeleteAndMayBeRepeated() throws IOException {
     String backup = folder.resolve("backup").toString();
-    soon(() -> client.deleteShow(SHOW.toString(), Instant.now()));
-    club.lumen(0, "traces backup", "--out", backup);
-
-    restartStoresOnCopies();
-
-    assertThat(club.lumen(3, "traces restore", backup, "--despite-silent-sites"))
-        .contains("with --show " + SHOW);
-  }
-
-  @Test
-  void aRepeatedRestoreDoesNotDoubtItsOwnChunks() throws IOException {
-    String backup = folder.resolve("backup").toString();
-    Digest later = Digest.of(new byte[] {3});
-    save(club, later, "rehearsal", 0);
-    soon(() -> client.deleteShow(later.toString(), Instant.now()));
+    client.deleteShow(SHOW.toString());
     Entry chunk =
         new Entry.Chunk(
-                later,
+                SHOW,
                 "dan",
                 new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, new Pose(0, 0)))).encode())
-            .inGeneration(client.readAll().deletes().generation(later));
+            .inGeneration(client.readAll().deletes().generation(SHOW));
     try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
       soon(() -> operator.call("traces1", "POST", TraceServer.RESTORE_PATH, chunk.encode()));
     }
     club.lumen(0, "traces backup", "--out", backup);
     restartStoresOnCopies();
-
+    club.lumen(0, "traces restore", backup);
     club.lumen(0, "traces restore", backup, "--despite-silent-sites");
-    assertThat(client.count(new DeleteRequest("dan", null))).isOne();
-
-    club.lumen(0, "traces restore", backup, "--despite-silent-sites");
+    assertThat(exported()).containsExactlyInAnyOrder("dan", "ann", "bob", "cat");
   }
 
   @Test
-  @KnownBug(
-      journal = "copies-from-before-rebuild-undo-delete",
-      failsWith = "chunks of the deleted viewer")
   void aViewerStaysDeletedThoughTheStoresRanOnEmptyFoldersThen() throws IOException {
     restartStoresEmpty();
-    soon(() -> client.delete(new DeleteRequest("ann", null)));
-    club.start("s1");
-    soon(() -> assertThat(club.cluster().dataFolder("s1").resolve("viewings/erased")).exists());
-
+    client.delete(new DeleteRequest("ann", null));
     restartStoresOnCopies();
-    letTheSiteHearTheStores();
+    assertThat(exported()).as("chunks of the deleted viewer").contains("bob").doesNotContain("ann");
+  }
 
-    assertThat(
-            Stream.generate(client.readAll()::next).takeWhile(Objects::nonNull).map(Entry::viewer))
-        .as("chunks of the deleted viewer")
-        .doesNotContain("ann");
+  @Test
+  void withoutTheLogNothingIsExportedBackedUpOrRestored() throws IOException {
+    String backup = folder.resolve("backup").toString();
+    club.lumen(0, "traces backup", "--out", backup);
+    client.delete(new DeleteRequest("ann", null));
+    club.stop("registrar2");
+    club.lumen(3, "traces export", "--out", folder + "/out");
+    club.lumen(3, "traces backup", "--out", folder + "/second");
+    assertThat(club.lumen(3, "traces restore", backup)).contains("nothing was restored");
+    assertThat(folder.resolve("out")).doesNotExist();
+  }
+
+  private List<String> exported() throws IOException {
+    MergedRead read = client.readAll();
+    List<String> viewers =
+        Stream.generate(read::next).takeWhile(Objects::nonNull).map(Entry::viewer).toList();
+    assertThat(read.gaps()).isEmpty();
+    return viewers;
+  }
+
+  /** A store keeps a large file in reserve, which it makes again. */
+  private static void copy(Path from, Path to) throws IOException {
+    FileUtils.copyDirectory(from.toFile(), to.toFile(), file -> file.length() < 10_000_000);
   }
 
   private void restartStoresEmpty() throws IOException {
@@ -185,16 +161,6 @@ class RestoredFoldersTest {
       PathUtils.deleteDirectory(club.cluster().dataFolder(store));
     }
     startStores();
-  }
-
-  /** A site asks the stores for their deletes before it answers a query. */
-  private void letTheSiteHearTheStores() {
-    try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
-      soon(
-          () ->
-              operator.call(
-                  "s1", "GET", "/v1/viewings?viewer=bob&show=&since=&until=", new byte[0]));
-    }
   }
 
   private void restartStoresOnCopies() throws IOException {

@@ -75,18 +75,6 @@ class RollOutTest {
     assertRestartIsRefused("id: traces([23])", "id: new$1", "one store of a group at a time");
   }
 
-  @Test
-  void storesThatCouldNeverBeReadyGetNoCertificates() throws IOException {
-    AtomicFiles.write(
-        file, Files.readString(file).replace("id: traces", "id: new").getBytes(UTF_8));
-    assertThat(InProcess.lumen(file, 2, "keys rotate-nodes")).contains("lacks the trace group");
-    InProcess.lumen(file, 2, "validate");
-
-    InProcess.lumen(file, 0, "traces forget", "--group", "traces1,traces2,traces3");
-    InProcess.lumen(file, 0, "keys rotate-nodes");
-    InProcess.lumen(file, 0, "validate");
-  }
-
   /** Asks the route's own check, since a restart that is granted would end this process. */
   private void assertRestartIsRefused(String pattern, String edited, String cause)
       throws IOException {

@@ -17,13 +17,13 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.config.Settings;
 import com.lumendome.node.files.Folders;
+import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,10 +46,12 @@ class StoreProceduresIT {
   private ClusterFile usual;
   private Path file;
   private int firstPort;
+  private LogMajority log;
 
   @AfterEach
   void stopAll() {
     List.copyOf(processes.keySet()).forEach(this::stop);
+    log.close();
   }
 
   @BeforeEach
@@ -59,6 +61,7 @@ class StoreProceduresIT {
     usual = LocalCluster.of(Settings.defaults(folder), 1, firstPort + 8);
     edit(List.of(List.of(store(1), store(2), store(3))));
     lumen(0, "keys issue");
+    log = new LogMajority(file);
   }
 
   @Test
@@ -73,6 +76,7 @@ class StoreProceduresIT {
       stop("traces1");
       edit(List.of(List.of(moved, store(2), store(3))));
       move.run("keys rotate-nodes");
+      move.run("map apply");
       Folders.delete(ClusterFile.read(file).dataFolder("traces1"));
       start("traces1");
     }
@@ -88,6 +92,7 @@ class StoreProceduresIT {
       edit(List.of(old));
       replace.run("keys issue");
       stop("traces3");
+      replace.run(3, "map apply");
       start("traces4");
       assertThat(replace.run("restart")).contains("traces1 is ready", "traces2 is ready");
     }
@@ -95,96 +100,43 @@ class StoreProceduresIT {
     assertThat(save("traces4", "replaced")).isOne();
 
     List<Member> added = List.of(store(5), store(6), store(7));
-    edit(List.of(added));
-    assertThat(lumen(2, "keys issue")).contains("Add a new group before");
     try (Procedure add = new Procedure("Add a group", folder, Map.of())) {
-      edit(List.of(old, added));
+      edit(List.of(old, sealed(added)));
       add.run("keys issue");
-      lumen(0, "restart", "traces1", "traces2", "traces4");
+      add.run("map apply");
       start("traces5", "traces6", "traces7");
+      awaitReady("traces5", "traces6", "traces7");
+      edit(List.of(old, added));
+      add.run("map apply");
     }
-    awaitReady("traces5", "traces6", "traces7");
     assertThat(save("traces5", "added")).isOne();
 
+    ClusterFile before = ClusterFile.read(file);
+    edit(List.of(added));
+    assertThat(lumen(2, "map apply")).contains("sealed: true");
     try (Procedure remove =
-        new Procedure(
-            "Remove a group",
-            folder,
-            Map.of("DIR", folder + "/backup", "ID,ID,ID", "traces1,traces2,traces4"))) {
-      ClusterFile before = ClusterFile.read(Files.copy(file, folder.resolve("old.yaml")));
-      edit(List.of(added));
+        new Procedure("Remove a group", folder, Map.of("DIR", folder + "/backup"))) {
+      edit(List.of(sealed(old), added));
+      remove.run("map apply");
+      assertThatThrownBy(() -> save("traces2", "late")).isInstanceOf(HttpError.class);
       remove.run("traces backup");
       old.forEach(member -> stop(member.id()));
-      lumen(0, "restart", "traces5", "traces6", "traces7");
-      remove.run("traces forget", "--dead-sites", "s1");
+      edit(List.of(added));
+      remove.run("map apply");
       remove.run("traces restore");
       for (Member member : old) {
         Folders.delete(before.dataFolder(member.id()));
       }
     }
-    lumen(0, "keys issue");
 
     assertThat(lumen(0, "traces export", "--out", folder + "/out")).contains("(4 chunks)");
     assertThat(save("traces6", "gone")).isZero();
+    edit(List.of(sealed(added)));
+    assertThat(lumen(2, "map apply")).contains("must stay open");
   }
 
-  @Test
-  void aGroupThatIsForgottenWhileItRunsStopsSavingUntilItIsAddedAgain() throws IOException {
-    List<Member> kept = List.of(store(1), store(2), store(3));
-    List<List<Member>> both = List.of(kept, List.of(store(4), store(5), store(6)));
-    String[] left = {"traces4", "traces5", "traces6"};
-    edit(both);
-    lumen(0, "keys issue");
-    start("traces1", "traces2", "traces3");
-    Path current = file;
-    Path old = Files.copy(file, folder.resolve("old.yaml"));
-    file = old;
-    start(left);
-    awaitReady(left);
-
-    file = current;
-    edit(List.of(kept));
-    restartTogether("traces1", "traces2", "traces3");
-    file = old;
-    assertThat(save("traces4", "early")).as("it is not forgotten yet").isOne();
-    file = current;
-    lumen(0, "traces forget", "--group", "traces4,traces5,traces6", "--dead-sites", "s1");
-    lumen(0, "traces delete", "--viewer", "gone");
-
-    file = old;
-    try (OperatorClient client = new OperatorClient(ClusterFile.read(old), WAIT)) {
-      await().atMost(WAIT).until(() -> Stream.of(left).noneMatch(client::isReady));
-      assertThatThrownBy(() -> client.call("traces1", "GET", "/v1/traces/forgotten", new byte[0]))
-          .as("a caller with no store's certificate")
-          .hasMessageContaining("only nodes of this cluster");
-    }
-    assertThatThrownBy(() -> save("traces4", "gone")).hasMessageContaining("forgotten");
-
-    Stream.of(left).forEach(this::stop);
-    file = current;
-    edit(both);
-    start(left);
-    restartTogether("traces1", "traces2", "traces3");
-    awaitReady(left);
-    assertThat(save("traces4", "gone")).isZero();
-    assertThat(save("traces4", "back")).isOne();
-  }
-
-  @Test
-  void aGroupThatNeverRanGetsOtherIdsOnceItIsForgotten() throws IOException {
-    edit(List.of(List.of(store(4), store(5), store(6))));
-    assertThat(lumen(2, "keys issue")).contains("--group traces1,traces2,traces3");
-    lumen(0, "traces forget", "--group", "traces1,traces2,traces3");
-    assertThat(lumen(0, "keys issue")).contains("traces4");
-  }
-
-  @Test
-  void aMachineWithoutNodesKeysDoesNotForgetAGroupWithoutAskingTheStores() throws IOException {
-    edit(List.of(List.of(store(4), store(5), store(6))));
-    Folders.delete(folder.resolve("keys/nodes"));
-    assertThat(
-            lumen(3, "traces forget", "--group", "traces1,traces2,traces3", "--dead-sites", "s1"))
-        .contains("not every group has forgotten");
+  private static List<Member> sealed(List<Member> group) {
+    return group.stream().map(Member::asSealed).toList();
   }
 
   private Member store(int number) {
@@ -225,12 +177,6 @@ class StoreProceduresIT {
 
   private synchronized void stop(String store) {
     processes.remove(store).destroyForcibly().onExit().join();
-  }
-
-  private void restartTogether(String... stores) {
-    Stream.of(stores).forEach(this::stop);
-    start(stores);
-    awaitReady(stores);
   }
 
   private void awaitReady(String... stores) {

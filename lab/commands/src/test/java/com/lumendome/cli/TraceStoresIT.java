@@ -14,26 +14,20 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.Tls;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.traces.UploadResult;
-import com.lumendome.traces.disk.Ledger;
-import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
-import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
-import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -43,12 +37,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,9 +57,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class TraceStoresIT {
   private static final Digest SHOW = Digest.of(new byte[] {1});
-
-  /** The cluster file lists a site, which most of these tests do not start. */
-  private static final String NO_SITES = "--despite-silent-sites";
 
   @TempDir Path folder;
   private final StringWriter output = new StringWriter();
@@ -138,7 +127,7 @@ class TraceStoresIT {
     assertThat(lumen("traces", "export", cluster, "--out", partial.toString()))
         .isEqualTo(ExitStatus.FAILED);
     assertThat(lumen("traces", "delete", cluster, "--viewer", "ann")).isEqualTo(ExitStatus.FAILED);
-    assertThat(errors.toString()).contains("may be incomplete", "run it again");
+    assertThat(errors.toString()).contains("may be incomplete", "Run it again");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThatThrownBy(() -> client.readStore("traces2", _ -> {}))
           .isInstanceOf(IOException.class);
@@ -152,8 +141,7 @@ class TraceStoresIT {
       assertThat(lumen("publish", cluster, "encore", "--seconds", seconds))
           .isEqualTo(ExitStatus.OK);
     }
-    try (LogMajority _ = new LogMajority(rig.clusterFile());
-        Node origin = Origins.start(rig.clusterFile(), "origin1");
+    try (Node origin = Origins.start(rig.clusterFile(), "origin1");
         OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
       Origins.awaitCatalogue(origin);
       for (var holding : new OriginClient(rig.cluster(), operator).shows()) {
@@ -201,8 +189,7 @@ class TraceStoresIT {
       save(new Chunk(show, viewer, chunk("", 0).bytes())).join();
     }
     save(in(other, "ann")).join();
-    try (LogMajority _ = new LogMajority(rig.clusterFile());
-        Node origin = Origins.start(rig.clusterFile(), "origin1")) {
+    try (Node origin = Origins.start(rig.clusterFile(), "origin1")) {
       Origins.awaitCatalogue(origin);
       said("unpublish", cluster, title);
       assertThat(lumen("traces", "delete", cluster)).isEqualTo(ExitStatus.BAD_INPUT);
@@ -217,20 +204,17 @@ class TraceStoresIT {
         .content()
         .contains(show + ",ann,0000000000000007,1,");
 
-    try (LogMajority _ = new LogMajority(rig.clusterFile())) {
-      assertThat(said("traces", "delete", cluster, "--show", show.toString()))
-          .contains("Deleted 1 chunks");
-    }
+    assertThat(said("traces", "delete", cluster, "--show", show.toString()))
+        .contains("Deleted 1 chunks");
     assertThat(said("traces", "export", cluster, "--out", folder + "/again"))
         .contains("(1 chunks)");
   }
 
   @Test
-  void aFileThatLacksAGroupGetsNoWholeAnswerUntilThatGroupIsForgotten() throws Exception {
+  void aFileThatLacksAGroupGetsWholeAnswers() throws Exception {
     rig.close();
     rig = new StoreRig(folder.resolve("two"), 2, 1, System.getProperty("java.class.path"));
     rig.start(rig.stores());
-    String newer = rig.clusterFile().toString();
     ClusterFile all = rig.cluster();
     Path older = rig.clusterFile().resolveSibling("older.yaml");
     new ClusterFile(
@@ -242,32 +226,13 @@ class TraceStoresIT {
         .write(older);
     IntStream.range(0, 20).forEach(i -> save(chunk("v" + i, 0)).join());
 
-    assertThat(said("traces", "adopt", newer)).contains("All groups");
-    assertThat(said("traces", "export", newer, "--out", folder + "/whole")).contains("(20 chunks)");
-    assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/half"))
-        .isEqualTo(ExitStatus.FAILED);
-    assertThat(folder.resolve("half/INCOMPLETE.txt")).content().contains("traces4,traces5,traces6");
-    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
-        .isEqualTo(ExitStatus.FAILED);
-    String[] forget = {
-      "traces",
-      "forget",
-      older.toString(),
-      "--group",
-      "traces6,traces5,traces4",
-      "--dead-sites",
-      String.join(",", all.sites().stream().map(SiteSpec::id).toList())
-    };
-    assertThat(lumen(forget)).as("while the stores still list it").isEqualTo(ExitStatus.FAILED);
-
-    rig.stores().forEach(rig::kill);
-    Files.copy(older, rig.clusterFile(), StandardCopyOption.REPLACE_EXISTING);
-    rig.start(rig.stores().subList(0, 3));
-    assertThat(lumen(forget)).isEqualTo(ExitStatus.OK);
-    assertThat(lumen("traces", "delete", older.toString(), "--viewer", "v1"))
-        .isEqualTo(ExitStatus.OK);
-    assertThat(lumen("traces", "export", older.toString(), "--out", folder + "/rest"))
-        .isEqualTo(ExitStatus.OK);
+    assertThat(said("traces", "export", older.toString(), "--out", folder + "/whole"))
+        .contains("(20 chunks)");
+    assertThat(said("traces", "delete", older.toString(), "--show", SHOW.toString()))
+        .contains("Deleted 20 chunks");
+    assertThat(lumen("traces", "forget", older.toString(), "--group", "a,b,c"))
+        .isEqualTo(ExitStatus.BAD_INPUT);
+    assertThat(errors.toString()).contains("lumen map apply");
   }
 
   /** As a restore leaves it after a group has been added. */
@@ -326,18 +291,17 @@ class TraceStoresIT {
     assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(ExitStatus.FAILED);
     rig.start(rig.stores());
     List.of(in(deletedBefore, "new1"), in(deletedAfter, "new2")).forEach(c -> save(c).join());
-    assertThat(said("traces", "restore", cluster, backup, NO_SITES))
-        .contains("Restored 2 chunks", "did not answer");
+    assertThat(said("traces", "restore", cluster, backup)).contains("Restored 2 chunks");
     assertThat(viewers()).containsExactlyInAnyOrder("ann", "later", "new1", "new2");
     assertThat(save(chunk("before", 1)).join()).isEqualTo(UploadResult.REFUSED);
     assertThat(save(chunk("after", 1)).join()).isEqualTo(UploadResult.REFUSED);
-    // The stores now know all that the first machine's log did.
-    assertThat(said("traces", "restore", other, backup, NO_SITES)).contains("Restored 2 chunks");
+
+    assertThat(said("traces", "restore", other, backup)).contains("Restored 2 chunks");
 
     Files.writeString(
         rig.clusterFile(), "keep_traces_days: 0.0001\n" + Files.readString(rig.clusterFile()));
     await().atMost(Duration.ofSeconds(60)).until(() -> viewers().isEmpty());
-    assertThat(said("traces", "restore", cluster, backup, NO_SITES))
+    assertThat(said("traces", "restore", cluster, backup))
         .contains("Restored 0", "4 that are older");
   }
 
@@ -356,104 +320,58 @@ class TraceStoresIT {
     try (TraceClient client = new TraceClient(rig.cluster())) {
       Backup.write(client, Instant.now().plusSeconds(3_600), Path.of(backup), _ -> {});
     }
-    rig.close();
-    rig = new StoreRig(folder.resolve("other"), 1, 1, System.getProperty("java.class.path"));
-    rig.start(rig.stores());
-    cluster = rig.clusterFile().toString();
-
+    cluster = newCluster("other");
     said("traces", "delete", cluster, "--show", SHOW.toString());
     deleteOverHttp(deletedTwice);
     List.of(chunk("ann", 0), in(deletedThere, "dan")).forEach(c -> save(c).join());
-    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(ExitStatus.FAILED);
+    assertThat(lumen("traces", "restore", cluster, backup)).isEqualTo(ExitStatus.FAILED);
     assertThat(errors.toString()).contains("2 of its deletes of viewers were not repeated");
     try (TraceClient client = new TraceClient(rig.cluster())) {
       assertThat(client.readAll().deletes().bans(SHOW, "eve")).isFalse();
     }
     errors.getBuffer().setLength(0);
-    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES, "--viewers", "same"))
+    assertThat(lumen("traces", "restore", cluster, backup, "--viewers", "same"))
         .isEqualTo(ExitStatus.FAILED);
-    assertThat(errors.toString())
-        .contains(
-            "knows 'ann' as deleted",
-            "knows a delete of show " + deletedThere,
-            "--despite-delete " + SHOW,
-            "--despite-delete " + deletedTwice);
-    assertThat(viewers()).containsExactlyInAnyOrder("ann", "dan");
+    assertThat(errors.toString()).contains("knows 'ann' as deleted");
+    // This cluster's deletes were of its own eras, and the other's of its own.
+    assertThat(viewers()).containsExactlyInAnyOrder("ann", "dan", "bob", "cyd");
     assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.SAVED);
     assertThat(output.toString()).contains("now refuse 1 more viewers");
     assertThat(save(chunk("eve", 0)).join()).isEqualTo(UploadResult.REFUSED);
 
-    errors.getBuffer().setLength(0);
-    assertThat(lumen("traces", "restore", cluster, backup, NO_SITES)).isEqualTo(ExitStatus.FAILED);
-    assertThat(errors.toString()).as("a repeat").contains("knows a delete of show " + deletedThere);
-    lumen(
+    said("traces", "restore", cluster, backup, "--viewers", "other");
+
+    // A delete here covers the eras that were restored here.
+    said("traces", "delete", cluster, "--viewer", "ann");
+    deleteOverHttp(deletedThere);
+    deleteOverHttp(deletedTwice);
+    assertThat(said("traces", "restore", cluster, backup, "--viewers", "other"))
+        .contains(deletedTwice + " was deleted");
+    assertThat(viewers()).containsExactly("bob");
+    said(
         "traces",
         "restore",
         cluster,
         backup,
-        NO_SITES,
+        "--viewers",
+        "other",
         "--despite-delete",
-        deletedThere.toString());
-    errors.getBuffer().setLength(0);
-    lumen("traces", "restore", cluster, backup, NO_SITES, "--viewers", "other");
-    assertThat(errors.toString())
-        .as("once answered")
-        .doesNotContain(deletedThere.toString(), "'ann'");
-
-    said("traces", "delete", cluster, "--viewer", "ann");
-    deleteOverHttp(deletedThere);
-    lumen("traces", "restore", cluster, backup, NO_SITES, "--despite-delete", SHOW.toString());
-    assertThat(viewers()).containsExactly("bob");
+        deletedTwice.toString());
+    assertThat(viewers()).containsExactlyInAnyOrder("bob", "cyd");
 
     Path log = folder.resolve("other/keys/operator/deletes");
     Folders.delete(log);
     Files.createFile(log);
     assertThat(lumen("traces", "delete", cluster, "--viewer", "bob")).isEqualTo(ExitStatus.FAILED);
-    assertThat(errors.toString()).contains("a restore could undo it");
+    assertThat(errors.toString()).contains("could undo it");
   }
 
-  @Test
-  void theLogAloneDoesNotDropAShowForAnEarlierOrAForeignDelete() throws Exception {
-    String cluster = rig.clusterFile().toString();
-    Digest foreign = Digest.of(new byte[] {2});
-    said("traces", "delete", cluster, "--show", SHOW.toString());
-    Path ours = backupOf("ours", Set.of(), chunk("ann", 0), in(foreign, "bob"));
-    Path theirs = backupOf("theirs", Set.of(new ShowDelete(foreign, 7).record()));
-    said("traces", "restore", cluster, theirs.toString(), NO_SITES);
-    loseEveryDisk();
-
-    assertThat(lumen("traces", "restore", cluster, ours.toString(), NO_SITES))
-        .isEqualTo(ExitStatus.FAILED);
-    assertThat(errors.toString())
-        .contains("--despite-delete " + SHOW, "--despite-delete " + foreign);
-  }
-
-  /** Of stores that the cluster's nodes have never met. */
-  private Path backupOf(String name, Set<Entry> deletes, Chunk... chunks) throws IOException {
-    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
-    List.of(chunks).forEach(ledger::add);
-    MergedRead read =
-        new MergedRead(List.of(List.of("x", "y")), (_, after) -> ledger.page(after, 1 << 20, true));
-    Path backup = Files.createDirectory(folder.resolve(name));
-    Backup.write(read, deletes, null, List.of(), Instant.now(), backup, _ -> {});
-    return backup;
-  }
-
-  @Test
-  void aBackupWithoutIntentsKnowsTheDeletesThatItHoldsAndNoLaterOne() throws Exception {
-    String cluster = rig.clusterFile().toString();
-    Path backup = folder.resolve("backup");
-    deleteOverHttp(SHOW);
-    assertThat(save(chunk("ann", 0)).join()).isEqualTo(UploadResult.SAVED);
-    said("traces", "backup", cluster, "--out", backup.toString());
-    dropIntents(backup);
-    assertThat(said("traces", "restore", cluster, backup.toString())).contains("Restored 1 chunks");
-
-    // The rebuilt stores give this delete the generation that the backup knows.
-    loseEveryDisk();
-    deleteOverHttp(SHOW);
-    said("traces", "restore", cluster, backup.toString(), NO_SITES);
-    assertThat(viewers()).isEmpty();
+  /** Closes the cluster, and starts another with other keys. Returns its file. */
+  private String newCluster(String name) throws Exception {
+    rig.close();
+    rig = new StoreRig(folder.resolve(name), 1, 1, System.getProperty("java.class.path"));
+    rig.start(rig.stores());
+    return rig.clusterFile().toString();
   }
 
   /**
@@ -474,10 +392,25 @@ class TraceStoresIT {
     assertThat(folder.resolve("upgraded/chunks.csv"))
         .hasSameTextualContentAs(released.resolve("chunks.csv"));
 
+    // The log takes these stores over, which erases nothing.
+    assertThat(lumen("traces", "delete", cluster, "--viewer", "nobody"))
+        .as("with a silent site")
+        .isEqualTo(ExitStatus.FAILED);
+    said("upgrade", "finish", cluster, "--stopped", "origin1,origin2,s1");
+    said("traces", "export", cluster, "--out", folder + "/taken");
+    assertThat(folder.resolve("taken/chunks.csv"))
+        .hasSameTextualContentAs(released.resolve("chunks.csv"));
     loseEveryDisk();
-    PathUtils.copyDirectory(released.resolve("deletes"), folder.resolve("keys/operator/deletes"));
-    assertThat(said("traces", "restore", cluster, released + "/backup", NO_SITES))
-        .contains("Restored 4 chunks. Left out 4");
+    assertThat(Stream.of("bob", "cyd").map(name -> save(chunk(name, 0)).join()))
+        .containsOnly(UploadResult.REFUSED);
+
+    cluster = newCluster("rebuilt");
+    PathUtils.copyDirectory(
+        released.resolve("deletes"), folder.resolve("rebuilt/keys/operator/deletes"));
+    assertThat(lumen("traces", "restore", cluster, released + "/backup"))
+        .isEqualTo(ExitStatus.FAILED);
+    assertThat(output.toString()).contains("Restored 4 chunks. Left out 4");
+    assertThat(errors.toString()).containsOnlyOnce("--despite-delete");
     said("traces", "export", cluster, "--out", folder + "/restored");
     assertThat(folder.resolve("restored/chunks.csv"))
         .hasSameTextualContentAs(released.resolve("chunks.csv"));
@@ -485,20 +418,8 @@ class TraceStoresIT {
         .containsOnly(UploadResult.REFUSED);
   }
 
-  /** Makes it a backup as version 0.4.0 wrote them. */
-  private static void dropIntents(Path backup) throws IOException {
-    Path summary = backup.resolve("backup.json");
-    Digest before = Digest.of(Files.readAllBytes(summary));
-    Files.writeString(
-        summary, Files.readString(summary).replaceAll(",\\s*\"intents\"\\s*:\\s*\\[[^]]*]", ""));
-    Digest after = Digest.of(Files.readAllBytes(summary));
-    Path sums = backup.resolve("SHA256SUMS");
-    Files.writeString(sums, Files.readString(sums).replace(before.toString(), after.toString()));
-    assertThat(Backup.open(backup).summary().intents()).isNull();
-  }
-
   @Test
-  void aSiteRemembersTheDeletesThatEveryStoreHasLost() throws Exception {
+  void theLogRemembersTheDeletesThatEveryStoreAndTheKeysHaveLost() throws Exception {
     String cluster = rig.clusterFile().toString();
     String backup = folder + "/backup";
     Digest deletedBefore = Digest.of(new byte[] {2});
@@ -508,119 +429,65 @@ class TraceStoresIT {
         .forEach(c -> save(c).join());
     said("traces", "backup", cluster, "--out", backup);
     said("traces", "delete", cluster, "--viewer", "ann");
+    said("traces", "delete", cluster, "--viewer", "eve", "--show", SHOW.toString());
     deleteOverHttp(deletedAfter);
     Folders.delete(folder.resolve("keys/operator/deletes"));
-    Process site = startSite();
-    try {
-      loseEveryDisk();
-      assertThat(said("traces", "restore", cluster, backup))
-          .contains("Restored 1 chunks. Left out 2", deletedAfter + " was deleted");
-      assertThat(viewers()).containsExactly("bob");
-      assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
 
-      // What is saved after the deletes belongs in a later backup.
-      save(in(deletedAfter, "dan")).join();
-      said("traces", "backup", cluster, "--out", folder + "/later");
-      assertThat(said("traces", "restore", cluster, folder + "/later"))
-          .contains("Restored 2 chunks");
-    } finally {
-      site.destroyForcibly().onExit().join();
-    }
+    loseEveryDisk();
+    assertThat(Stream.of("ann", "eve").map(name -> save(chunk(name, 1)).join()))
+        .as("before any restore")
+        .containsOnly(UploadResult.REFUSED);
+    assertThat(said("traces", "restore", cluster, backup))
+        .contains("Restored 1 chunks. Left out 2", deletedAfter + " was deleted");
+    assertThat(viewers()).containsExactly("bob");
+
+    // What is saved after the deletes belongs in a later backup.
+    save(in(deletedAfter, "eve")).join();
+    said("traces", "backup", cluster, "--out", folder + "/later");
+    assertThat(said("traces", "restore", cluster, folder + "/later")).contains("Restored 2 chunks");
   }
 
   @Test
-  void aRestoreNamesAShowThatCameBackWhileTheSitesWereAway() throws Exception {
+  void afterTheLossOfEverythingALaterBackupNamesAShowThatAnEarlierOneBroughtBack()
+      throws Exception {
     String cluster = rig.clusterFile().toString();
     save(chunk("ann", 0)).join();
     said("traces", "backup", cluster, "--out", folder + "/backup");
     deleteOverHttp(SHOW);
+    save(chunk("bob", 0)).join();
     said("traces", "backup", cluster, "--out", folder + "/later");
-    Folders.delete(folder.resolve("keys/operator/deletes"));
-    Process site = startSite();
-    try {
-      Path erased = rig.cluster().dataFolder("s1").resolve("viewings/erased");
-      await().atMost(Duration.ofSeconds(60)).until(() -> Files.exists(erased));
-      site.destroyForcibly().onExit().join();
-      loseEveryDisk();
-      assertThat(said("traces", "restore", cluster, folder + "/backup", NO_SITES))
-          .contains("did not answer");
 
-      site = startSite();
-      assertThat(lumen("traces", "restore", cluster, folder + "/later"))
-          .isEqualTo(ExitStatus.FAILED);
-      assertThat(errors.toString()).contains("knows a delete of show " + SHOW);
-      assertThat(lumen("traces", "restore", cluster, folder + "/backup"))
-          .isEqualTo(ExitStatus.FAILED);
-      assertThat(errors.toString()).contains("hold chunks of it from the backup");
-    } finally {
-      site.destroyForcibly().onExit().join();
+    cluster = newCluster("rebuilt");
+    assertThat(said("traces", "restore", cluster, folder + "/backup")).contains("known only from");
+    for (String backup : List.of("/later", "/backup")) {
+      errors.getBuffer().setLength(0);
+      assertThat(lumen("traces", "restore", cluster, folder + backup)).isEqualTo(ExitStatus.FAILED);
+      assertThat(errors.toString()).contains("with --show " + SHOW);
     }
+    said("traces", "delete", cluster, "--show", SHOW.toString());
+    said("traces", "restore", cluster, folder + "/backup");
+    said("traces", "restore", cluster, folder + "/later");
+    assertThat(viewers()).containsExactly("bob");
   }
 
   @Test
-  void aViewerWithNoChunkInTheBackupIsRefusedAgainAfterARebuild() throws Exception {
-    String cluster = rig.clusterFile().toString();
-    said("traces", "backup", cluster, "--out", folder + "/backup");
-    said("traces", "delete", cluster, "--viewer", "ann");
-    Folders.delete(folder.resolve("keys/operator/deletes"));
-    Process site = startSite();
-    try {
-      loseEveryDisk();
-      said("traces", "restore", cluster, folder + "/backup");
-      assertThat(save(chunk("ann", 0)).join())
-          .as("a deleted viewer's upload")
-          .isEqualTo(UploadResult.REFUSED);
-    } finally {
-      site.destroyForcibly().onExit().join();
-    }
-  }
-
-  @Test
-  void aRestoreErasesWhatADeletedViewerHasUploadedSinceARebuild() throws Exception {
+  void afterTheLossOfEverythingARestoreErasesWhatTheKeysKnowAsDeleted() throws Exception {
     String cluster = rig.clusterFile().toString();
     Digest other = Digest.of(new byte[] {2});
+    Digest deleted = Digest.of(new byte[] {3});
+    save(in(deleted, "cyd")).join();
     said("traces", "backup", cluster, "--out", folder + "/backup");
     said("traces", "delete", cluster, "--viewer", "ann", "--show", SHOW.toString());
-    Folders.delete(folder.resolve("keys/operator/deletes"));
-    Process site = startSite();
-    try {
-      loseEveryDisk();
-      List.of(chunk("ann", 0), in(other, "ann"), chunk("bob", 0)).forEach(c -> save(c).join());
-      assertThat(said("traces", "restore", cluster, folder + "/backup"))
-          .contains("Erased 1 chunks");
-      assertThat(viewers()).containsExactlyInAnyOrder("ann", "bob");
-      assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
-    } finally {
-      site.destroyForcibly().onExit().join();
-    }
-  }
+    said("traces", "delete", cluster, "--show", deleted.toString());
 
-  @Test
-  void aRestoreThatBringsBackADeletedViewerDoesNotSucceed() throws Exception {
-    String cluster = rig.clusterFile().toString();
-    save(chunk("ann", 0)).join();
-    said("traces", "backup", cluster, "--out", folder + "/backup");
-    said("traces", "delete", cluster, "--viewer", "ann");
-    Folders.delete(folder.resolve("keys/operator/deletes"));
-    assertNothingReturnsUnnoticed();
-  }
-
-  @Test
-  void aRestoreThatBringsBackADeletedShowDoesNotSucceed() throws Exception {
-    save(chunk("ann", 0)).join();
-    said("traces", "backup", rig.clusterFile().toString(), "--out", folder + "/backup");
-    deleteOverHttp(SHOW);
-    assertNothingReturnsUnnoticed();
-  }
-
-  private void assertNothingReturnsUnnoticed() throws Exception {
-    loseEveryDisk();
-    int status = lumen("traces", "restore", rig.clusterFile().toString(), folder + "/backup");
-    assertThat(status == ExitStatus.OK ? viewers() : List.<String>of())
-        .as("restored with success, though no site has answered")
-        .isEmpty();
-    assertThat(viewers()).isEmpty();
-    assertThat(errors.toString()).contains("did not answer: s1", NO_SITES);
+    cluster = newCluster("rebuilt");
+    PathUtils.copyDirectory(
+        folder.resolve("keys/operator/deletes"), folder.resolve("rebuilt/keys/operator/deletes"));
+    List.of(chunk("ann", 0), in(other, "ann"), in(deleted, "bob")).forEach(c -> save(c).join());
+    assertThat(said("traces", "restore", cluster, folder + "/backup"))
+        .contains("Erased 1 chunks", deleted + " was deleted");
+    assertThat(viewers()).containsExactlyInAnyOrder("ann", "bob");
+    assertThat(save(chunk("ann", 1)).join()).isEqualTo(UploadResult.REFUSED);
   }
 
   @Test
@@ -653,21 +520,6 @@ class TraceStoresIT {
         .start();
   }
 
-  /** Returns once it has learned the stores' deletes. */
-  private Process startSite() throws IOException {
-    Process site = launch("s1");
-    try (OperatorClient operator = new OperatorClient(rig.cluster(), Duration.ofSeconds(5))) {
-      await()
-          .atMost(Duration.ofSeconds(60))
-          .ignoreExceptions()
-          .until(() -> operator.call("s1", "GET", "/v1/viewings", new byte[0]).length == 0);
-      return site;
-    } catch (RuntimeException e) {
-      site.destroyForcibly();
-      throw e;
-    }
-  }
-
   private void loseEveryDisk() throws Exception {
     for (String store : rig.stores()) {
       rig.kill(store);
@@ -677,18 +529,15 @@ class TraceStoresIT {
   }
 
   @Test
-  void aShowsDeleteThatFailedErasesNothingAfterItsRepeat() throws Exception {
+  void aShowsDeleteThatReachedOneStoreErasesNothingLater() throws Exception {
+    save(chunk("ann", 0)).join();
     List.of("traces2", "traces3").forEach(rig::kill);
-    assertThatThrownBy(
-            () -> call("traces1", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000"))
-        .isInstanceOf(HttpError.class);
-    rig.start(List.of("traces2", "traces3"));
-    assertThat(save(chunk("ann", 0)).join()).isEqualTo(UploadResult.SAVED);
-    try (TraceClient client = new TraceClient(rig.cluster())) {
-      assertThat(client.readAll().deletes().generation(SHOW))
-          .as("only its intent has spread")
-          .isZero();
-    }
+    call("traces1", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000");
+    rig.kill("traces1");
+    rig.start(rig.stores());
+    assertThat(save(chunk("bob", 0)).join()).isEqualTo(UploadResult.SAVED);
+    call("traces2", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000");
+    assertThat(viewers()).containsExactly("bob");
     assertThat(deleteOverHttp(SHOW)).isEqualTo(9_000_001);
   }
 
@@ -696,7 +545,9 @@ class TraceStoresIT {
   private int deleteOverHttp(Digest show) throws IOException {
     String path = TraceServer.SHOWS_PATH + show;
     int next = Json.read(call("traces1", "GET", path), ShowTraces.class).generation() + 1;
-    call("traces1", "DELETE", path + "/before/" + next);
+    for (String store : List.of("traces1", "traces2")) {
+      call(store, "DELETE", path + "/before/" + next);
+    }
     return next;
   }
 
@@ -719,7 +570,7 @@ class TraceStoresIT {
     assertThat(unpacked).isNotEmpty().allMatch(library -> Files.notExists(library.getParent()));
   }
 
-  private List<String> viewers() {
+  private List<String> viewers() throws IOException {
     List<String> viewers = new ArrayList<>();
     try (TraceClient client = new TraceClient(rig.cluster())) {
       MergedRead read = client.readAll();

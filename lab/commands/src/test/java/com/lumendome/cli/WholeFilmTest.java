@@ -180,7 +180,7 @@ class WholeFilmTest {
     assertThat(club.lumen(0, "traces delete", "--show", av1)).doesNotContain(h264);
     club.stop("registrar1", "registrar2");
     assertThat(club.lumen(3, "traces delete", "--viewer=ann", "--show", h264))
-        .contains("repeat the delete");
+        .contains("nothing was deleted");
   }
 
   @ParameterizedTest
@@ -209,6 +209,30 @@ class WholeFilmTest {
             assertThat(club.lumen(3, "traces delete", "--show", h264))
                 .contains("the AV1 show " + av1));
     assertThat(club.lumen(0, "traces delete", "--show", av1)).contains("Deleted 1 chunks");
+  }
+
+  @Test
+  void aDeleteStillTakesTheTwinOfAFilmThatWasRetagged() throws IOException {
+    club.lumen(0, "unpublish", av1);
+    var retagged =
+        new CatalogueChange.Copy(
+            h264,
+            "encore",
+            2,
+            0.01,
+            Instant.now(),
+            h264,
+            new FilmCoding("e".repeat(64), VideoCodec.H264));
+    try (ControlClient log = new ControlClient(club.cluster())) {
+      new CatalogueClient(log).commit(new CatalogueChange.Sell(retagged, false));
+    }
+    club.start("traces1", "traces2", "traces3");
+    RestoredCrowdMapsTest.save(club, Digest.parse(av1), "ann", 0);
+
+    soon(
+        () ->
+            assertThat(club.lumen(0, "traces delete", "--show", h264))
+                .contains("Deleted 1 chunks of show " + av1));
   }
 
   @Test

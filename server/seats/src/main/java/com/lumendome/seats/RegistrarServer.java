@@ -3,6 +3,7 @@ package com.lumendome.seats;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.erasures.ErasuresClient;
 import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.tickets.AccessUpkeep;
 import com.lumendome.node.tickets.NodeAccess;
@@ -46,7 +47,11 @@ public final class RegistrarServer {
 
     ControlServer.holdIfInFirstGroup(node)
         .ifPresentOrElse(
-            log -> AccessUpkeep.installAtRegistrar(node, log), () -> MapFeed.followOthers(node));
+            log -> {
+              AccessUpkeep.installAtRegistrar(node, log);
+              ErasuresClient.serve(node, log);
+            },
+            () -> MapFeed.followOthers(node));
 
     NodeAccess.tellWallClock(node);
 

@@ -1,12 +1,14 @@
 package com.lumendome.traces;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.media.Digest;
-import com.lumendome.traces.wire.DeleteIntent;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ExpiryVote;
-import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,31 +26,38 @@ import org.jspecify.annotations.Nullable;
 
 /** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
 public final class Deletes {
+  /** A show that cannot exist, whose tombstones are a group's notes on its disks and streams. */
+  static final Digest NOTES = Digest.of("the groups of trace stores".getBytes(UTF_8));
+
   private final Set<Tombstone> all = new HashSet<>();
-  private final DeleteHistory history = new DeleteHistory();
-  private final Map<Digest, Integer> generations = history.generations();
-  private final Map<Digest, Integer> takenGenerations = new HashMap<>();
+  private final Map<Digest, Integer> generations = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
-  private final Set<String> namelessBans = new HashSet<>();
+  private final Set<Ban> namedBans = new HashSet<>();
+  private final Set<Ban> namelessBans = new HashSet<>();
   private final Map<Long, List<LeftOutOfMaps>> leftOut = new HashMap<>();
   private final Map<Long, NavigableMap<Long, Long>> leftOutRuns = new HashMap<>();
   private final Expiries expiries = new Expiries();
   private long fingerprint;
+  private long namelessFingerprint;
   private int count;
 
   /** Whether tombstones in this show are the stores' own notes, and name no viewer. */
   public static boolean holdsNotes(Digest show) {
-    return show.equals(KnownGroups.NOTES)
+    return show.equals(NOTES)
         || show.equals(ShowDelete.NO_SHOW)
-        || show.equals(ShowDelete.RECORDS)
+        || show.equals(BanNote.NO_SHOW)
         || show.equals(ExpiryVote.NO_SHOW);
+  }
+
+  public static boolean isGroupNote(Entry entry) {
+    return entry instanceof Tombstone && entry.show().equals(NOTES);
   }
 
   public void learn(Tombstone tombstone) {
     if (all.add(tombstone)) {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
-      history.learn(tombstone);
-      if (KnownGroups.isNote(tombstone)) {
+
+      if (isGroupNote(tombstone)) {
         LeftOutOfMaps.in(tombstone)
             .ifPresent(it -> leftOut.computeIfAbsent(it.stream(), _ -> new ArrayList<>()).add(it));
         LeftOutRun.in(tombstone)
@@ -65,11 +74,24 @@ public final class Deletes {
       } else {
         count++;
         ExpiryVote.in(tombstone).ifPresent(expiries::learn);
-        ShowDelete.recordedIn(tombstone).ifPresent(this::take);
-        DeleteIntent.in(tombstone).ifPresent(intent -> take(intent.delete()));
-        NamelessBan.in(tombstone).ifPresent(ban -> namelessBans.add(ban.key()));
+        ShowDelete.in(tombstone)
+            .ifPresent(delete -> generations.merge(delete.show(), delete.generation(), Math::max));
+        BanNote.banIn(tombstone).ifPresent(ban -> learnBan(ban, !holdsNotes(tombstone.show())));
       }
     }
+  }
+
+  private void learnBan(Ban ban, boolean named) {
+    if (named
+        ? namedBans.add(ban) && namelessBans.remove(ban)
+        : !has(ban) && namelessBans.add(ban)) {
+      namelessFingerprint ^= ban.hash();
+    }
+  }
+
+  /** Whether the ban is here, with or without the viewer's name. */
+  public boolean has(Ban ban) {
+    return namedBans.contains(ban) || namelessBans.contains(ban);
   }
 
   public boolean has(Tombstone tombstone) {
@@ -94,26 +116,17 @@ public final class Deletes {
     return expiries;
   }
 
-  public DeleteHistory history() {
-    return history;
-  }
-
-  public KnownGroups knownGroups() {
-    return history.groups();
-  }
-
   /** The one in which the show's chunks are kept now; see {@link ShowDelete}. */
   public int generation(Digest show) {
     return generations.getOrDefault(show, 0);
   }
 
-  /** The show's next delete must go above this, which counts announced and restored ones too. */
-  public int highestGeneration(Digest show) {
-    return Math.max(generation(show), takenGenerations.getOrDefault(show, 0));
-  }
-
-  public List<DeleteIntent> intents(ShowDelete delete) {
-    return history.intents(delete);
+  /** What a peer needs that has no room for streams: the votes that free it, and who may vote. */
+  public List<Entry> standingNotes() {
+    return Stream.<Entry>concat(
+            claims.values().stream().map(DiskClaim::note),
+            expiries.highestVotes().map(ExpiryVote::tombstone))
+        .toList();
   }
 
   public DiskClaim claimOn(String store) {
@@ -139,13 +152,8 @@ public final class Deletes {
 
   /** Whether the viewer's chunks of the show are deleted, past and future. */
   public boolean bans(Digest show, String viewer) {
-    return eraserOf(show, viewer, generation(show)) != null;
-  }
-
-  /** Like {@link #bans}, but a {@link NamelessBan} counts too. */
-  public boolean shutsOut(Digest show, String viewer) {
-    return bans(show, viewer)
-        || NamelessBan.named(new Tombstone(show, viewer), namelessBans).isPresent();
+    return eraserOf(show, viewer, generation(show)) != null
+        || namelessBanOf(show, viewer).isPresent();
   }
 
   /** Whether the entry is a deleted chunk, even if the store is still searching for its viewer. */
@@ -153,19 +161,32 @@ public final class Deletes {
     return eraserOf(entry) != null || namelessBanOf(entry).isPresent();
   }
 
-  /** How many there are. */
-  public int namelessBans() {
-    return namelessBans.size();
+  public Set<Ban> namelessBans() {
+    return Collections.unmodifiableSet(namelessBans);
   }
 
-  /** The tombstone that the entry deserves, if it is a chunk under a {@link NamelessBan}. */
+  /** Equal for equal sets of bans without a name, and 0 if there is none. */
+  public long namelessFingerprint() {
+    return namelessFingerprint;
+  }
+
+  /** The tombstone that the entry deserves, if it is a chunk under a ban without a name. */
   public Optional<Tombstone> namelessBanOf(Entry entry) {
-    return entry instanceof Chunk ? NamelessBan.named(entry, namelessBans) : Optional.empty();
+    return entry instanceof Chunk ? namelessBanOf(entry.show(), entry.viewer()) : Optional.empty();
+  }
+
+  private Optional<Tombstone> namelessBanOf(Digest show, String viewer) {
+    return namelessBans.isEmpty()
+        ? Optional.empty()
+        : Ban.covering(viewer, show).stream()
+            .filter(namelessBans::contains)
+            .findFirst()
+            .map(ban -> new Tombstone(ban.show(), viewer));
   }
 
   /** Whether the entry is a chunk of a banned viewer, known by name or not. */
   public boolean refuses(Entry entry) {
-    return entry instanceof Chunk && shutsOut(entry.show(), entry.viewer());
+    return entry instanceof Chunk && bans(entry.show(), entry.viewer());
   }
 
   /** The tombstone that deletes the entry, if it is a chunk and one does. */
@@ -184,9 +205,5 @@ public final class Deletes {
     return generation < generation(show)
         ? new ShowDelete(show, generation(show)).tombstone()
         : null;
-  }
-
-  private void take(ShowDelete delete) {
-    takenGenerations.merge(delete.show(), delete.generation(), Math::max);
   }
 }

@@ -9,7 +9,7 @@ import java.util.regex.Pattern;
 
 /**
  * Says which disk votes under a store's id. The highest serial holds, so a process or a folder that
- * a move has left behind counts no more. It travels among the notes of {@link KnownGroups}.
+ * a move has left behind counts no more. It travels among the {@link Deletes#NOTES}.
  */
 public record DiskClaim(String store, int serial, long disk) {
   /** Stands for the disk of a store that has made no claim. */
@@ -22,23 +22,13 @@ public record DiskClaim(String store, int serial, long disk) {
 
   public static Optional<DiskClaim> in(Entry note) {
     Matcher parts = FORM.matcher(note.viewer());
-    return KnownGroups.isNote(note) && parts.matches()
+    return Deletes.isGroupNote(note) && parts.matches()
         ? Optional.of(
             new DiskClaim(
                 parts.group(1),
                 Integer.parseInt(parts.group(2)),
                 HexFormat.fromHexDigitsToLong(parts.group(3))))
         : Optional.empty();
-  }
-
-  /**
-   * The operator's word that groups belong to one cluster: a claim on no store's id, which those
-   * that save it then have in common.
-   *
-   * @param unique a random number
-   */
-  public static Entry.Tombstone adoption(long unique) {
-    return new DiskClaim("(adopted)", 1, unique).note();
   }
 
   /** Whether the disk may vote under this claim. */
@@ -52,6 +42,6 @@ public record DiskClaim(String store, int serial, long disk) {
 
   public Entry.Tombstone note() {
     return new Entry.Tombstone(
-        KnownGroups.NOTES, store + " " + serial + " " + HexFormat.of().toHexDigits(disk));
+        Deletes.NOTES, store + " " + serial + " " + HexFormat.of().toHexDigits(disk));
   }
 }

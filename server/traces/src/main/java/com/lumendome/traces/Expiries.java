@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** How much of each stream has expired, by the {@link ExpiryVote}s of two stores. */
@@ -26,6 +27,10 @@ public final class Expiries {
         .skip(1)
         .findFirst()
         .ifPresent(second -> agreed.put(vote.stream(), second));
+  }
+
+  Stream<ExpiryVote> highestVotes() {
+    return votes.values().stream().flatMap(byStore -> byStore.values().stream());
   }
 
   /** The tombstone that takes this entry's place in its stream, if it has expired. */

@@ -8,8 +8,8 @@ import java.util.regex.Pattern;
 
 /**
  * A store's word that crowd maps have left out a stream's chunks up to a number, unless their
- * viewers' names start with the prefix. It travels among the notes of {@link KnownGroups}, and so
- * reaches a new disk, which may have a wider setting.
+ * viewers' names start with the prefix. It travels among the {@link Deletes#NOTES}, and so reaches
+ * a new disk, which may have a wider setting.
  */
 public record LeftOutOfMaps(long stream, long through, String prefix) {
   private static final Pattern FORM =
@@ -27,7 +27,6 @@ public record LeftOutOfMaps(long stream, long through, String prefix) {
   }
 
   public Tombstone note() {
-    return new Tombstone(
-        KnownGroups.NOTES, "maps %016x %016x %s".formatted(stream, through, prefix));
+    return new Tombstone(Deletes.NOTES, "maps %016x %016x %s".formatted(stream, through, prefix));
   }
 }

@@ -13,7 +13,7 @@ import java.util.regex.Pattern;
  */
 public record LeftOutRun(long stream, long first, long last) {
   /** In a page that is read for a backup, this stands before each chunk that is left out. */
-  public static final Tombstone MARK = new Tombstone(KnownGroups.NOTES, "left-out");
+  public static final Tombstone MARK = new Tombstone(Deletes.NOTES, "left-out");
 
   private static final Pattern FORM =
       Pattern.compile("left-out ([0-9a-f]{16}) ([0-9a-f]{16}) ([0-9a-f]{16})");
@@ -31,6 +31,6 @@ public record LeftOutRun(long stream, long first, long last) {
 
   public Tombstone note() {
     return new Tombstone(
-        KnownGroups.NOTES, "left-out %016x %016x %016x".formatted(stream, first, last));
+        Deletes.NOTES, "left-out %016x %016x %016x".formatted(stream, first, last));
   }
 }

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A site's copies of the crowd maps that its viewers are near. */
@@ -34,14 +35,14 @@ final class MapCache {
     volatile long settledUntilUs = Long.MIN_VALUE;
   }
 
-  private final StoreGroups groups;
+  private final Supplier<StoreGroups> groups;
   private final Peers peers;
   private final long maxWindows;
   private final StoreChooser chooser = new StoreChooser();
   private final SequencedSet<MapWindow> leastRecentFirst = new LinkedHashSet<>();
   private final Map<MapWindow, Copy> copies = new ConcurrentHashMap<>();
 
-  MapCache(StoreGroups groups, Peers peers, int viewers) {
+  MapCache(Supplier<StoreGroups> groups, Peers peers, int viewers) {
     maxWindows = (long) WINDOWS_A_VIEWER * viewers;
     this.groups = groups;
     this.peers = peers;
@@ -97,7 +98,7 @@ final class MapCache {
       copy.askedStore = null;
     }
     if (copy.askedStore == null && copy.freshness.due(nowUs)) {
-      copy.askedStore = chooser.choose(groups.forWindow(window), nowUs);
+      copy.askedStore = chooser.choose(groups.get().forWindow(window), nowUs);
       copy.askedUs = nowUs;
 
       peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version, nowUs)));

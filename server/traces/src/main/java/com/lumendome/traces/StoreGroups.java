@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.MapWindow;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -26,6 +27,11 @@ public record StoreGroups(List<List<String>> members) {
     return Digest.of(viewer.getBytes(UTF_8)).word0();
   }
 
+  /** The same whatever the order of the stores. */
+  public static String name(Collection<String> group) {
+    return String.join(",", group.stream().sorted().toList());
+  }
+
   /** The viewer's group, starting with the store that it tries first. */
   public List<String> forViewer(String viewer) {
     return pick(hash(viewer));
@@ -43,9 +49,9 @@ public record StoreGroups(List<List<String>> members) {
         .orElseThrow(() -> new BadInputException("there is no trace store named " + store));
   }
 
-  /** The other groups, each starting with the store that has this one's place in it. */
+  /** The other groups, each starting with the store that has this one's place in its own. */
   public List<List<String>> counterpartsOf(String store) {
-    int place = groupOf(store).indexOf(store);
+    int place = members.stream().mapToInt(group -> group.indexOf(store)).reduce(0, Math::max);
     return IntStream.range(0, members.size())
         .mapToObj(group -> pick((long) group * GROUP_SIZE + place))
         .filter(group -> !group.contains(store))

@@ -7,6 +7,9 @@ import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
@@ -16,13 +19,13 @@ import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,29 +42,20 @@ public final class TraceRelay implements PeerMachine {
   /** Two syncs and two round trips between regions, with room to spare. */
   static final long ATTEMPT_US = 1_000_000;
 
-  /** A player leaves a site that has been silent for this long, and saves its chunks elsewhere. */
-  static final long PAUSE_US = 350_000;
-
   private static final class Attempt {
-    final Entry.Chunk chunk;
     final byte[] message;
     final List<String> untried;
     final List<Consumer<UploadResult>> callers = new ArrayList<>(1);
     String store = "";
     long sentUs;
 
-    /** Elsewhere, while this site stood still. A delete since then must not be undone. */
-    boolean mayBeSaved;
+    Attempt(byte[] message, List<String> stores) {
 
-    Attempt(Entry.Chunk chunk, byte[] message, List<String> stores) {
-      this.chunk = chunk;
       this.message = message;
       this.untried = new ArrayList<>(stores);
     }
   }
 
-  private final StoreGroups groups;
-  private final Set<String> stores;
   private final Peers peers;
   private final MapCache maps;
   private final long maxWaiting;
@@ -70,17 +64,15 @@ public final class TraceRelay implements PeerMachine {
   /** Keyed by content, so that an answer meant for an earlier run of this site is still true. */
   private final LinkedHashMap<Digest, Attempt> oldestFirst = new LinkedHashMap<>();
 
-  /** Of the shows whose traces have been deleted whole, as a store last said. */
-  private final Map<Digest, Integer> generations = new HashMap<>();
+  /**
+   * By group and show, the generation that a store last named. This site's copy of the control log
+   * may lag, or lack the deletes of an earlier release.
+   */
+  private final Map<String, Map<Digest, Integer>> named = new HashMap<>();
 
-  /** The stores of the groups that have saved a chunk for this run; see {@link Upload#first}. */
-  private final Set<String> confirmed = new HashSet<>();
-
-  private long awakeUs = Long.MAX_VALUE;
-
-  /** Until then, uploads may have waited out a pause of this site. */
-  private long backlogUntilUs = Long.MIN_VALUE;
-
+  private ControlView log = new MemoryLog();
+  private StoreGroups groups;
+  private Set<String> stores = Set.of();
   private int waiting;
   private long turnedAway;
   private long badMessages;
@@ -92,10 +84,32 @@ public final class TraceRelay implements PeerMachine {
   /** Has room for so many viewers, or for a usual site in a failover if that is more. */
   public TraceRelay(List<List<String>> groups, Peers peers, int viewers) {
     this.groups = new StoreGroups(groups);
-    this.stores = groups.stream().flatMap(List::stream).collect(Collectors.toSet());
     this.peers = peers;
-    this.maps = new MapCache(this.groups, peers, Math.max(viewers, USUAL_VIEWERS));
+    this.maps = new MapCache(() -> this.groups, peers, Math.max(viewers, USUAL_VIEWERS));
+    useGroups(groups);
     this.maxWaiting = (long) MAX_WAITING * Math.max(viewers, USUAL_VIEWERS) / USUAL_VIEWERS;
+  }
+
+  /** Takes deletes from this copy of the control log. Until then it knows none. */
+  public void follow(ControlView copy) {
+    log = copy;
+  }
+
+  /** Takes the groups that new uploads go to. Answers of earlier ones are still heard. */
+  public void useGroups(List<List<String>> open) {
+    groups = new StoreGroups(open);
+    stores =
+        Stream.concat(stores.stream(), open.stream().flatMap(List::stream))
+            .collect(Collectors.toSet());
+  }
+
+  /** The one in which the viewer's chunks of the show are saved now, as far as this site knows. */
+  public int generation(Digest show, String viewer) {
+    Map<Digest, Integer> ofGroup =
+        named.isEmpty()
+            ? Map.of()
+            : named.getOrDefault(StoreGroups.name(groups.forViewer(viewer)), Map.of());
+    return Math.max(Erasures.in(log).generation(show), ofGroup.getOrDefault(show, 0));
   }
 
   /** Whether the node's messages belong to this relay. */
@@ -103,12 +117,21 @@ public final class TraceRelay implements PeerMachine {
     return stores.contains(node);
   }
 
-  /** Calls {@code done} exactly once, within about three seconds, and perhaps before it returns. */
+  /** For a caller whose chunks cannot have waited anywhere. A site asks an {@link UploadFence}. */
   public void upload(
       Digest show, String viewer, byte[] chunk, Consumer<UploadResult> done, long nowUs) {
-    if (chunk.length == 0
-        || chunk.length > TraceChunk.MAX_BYTES
-        || viewer.getBytes(UTF_8).length > Ticket.MAX_VIEWER_BYTES) {
+    upload(new Entry.Chunk(show, viewer, chunk, generation(show, viewer)), done, nowUs);
+  }
+
+  /**
+   * Calls {@code done} exactly once, within about three seconds, and perhaps before it returns. The
+   * chunk is saved in its own generation or not at all.
+   */
+  public void upload(Entry.Chunk chunk, Consumer<UploadResult> done, long nowUs) {
+    if (chunk.bytes().length == 0
+        || chunk.bytes().length > TraceChunk.MAX_BYTES
+        || chunk.viewer().getBytes(UTF_8).length > Ticket.MAX_VIEWER_BYTES
+        || Erasures.in(log).bans(chunk.viewer(), chunk.show())) {
       done.accept(UploadResult.REFUSED);
       return;
     }
@@ -117,10 +140,16 @@ public final class TraceRelay implements PeerMachine {
       done.accept(UploadResult.RETRY);
       return;
     }
-    wake(nowUs);
     waiting++;
-    Entry.Chunk entry = new Entry.Chunk(show, viewer, chunk, generations.getOrDefault(show, 0));
-    begin(entry, groups.forViewer(viewer), List.of(done), nowUs);
+    byte[] message = TraceCodec.encode(new Upload(chunk));
+    Digest id = Digest.of(message);
+    Attempt attempt =
+        oldestFirst.computeIfAbsent(
+            id, _ -> new Attempt(message, groups.forViewer(chunk.viewer())));
+    attempt.callers.add(done);
+    if (attempt.callers.size() == 1) {
+      tryNextStore(id, attempt, nowUs);
+    }
   }
 
   /** The segment's crowd map if there is one here. Asking fetches it, and those that follow. */
@@ -130,12 +159,12 @@ public final class TraceRelay implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] message, long nowUs) {
-    wake(nowUs);
+
     try {
       switch (TraceCodec.decode(message)) {
         case Outcome outcome ->
             outcome.uploads().forEach(id -> answered(from, id, outcome.result(), nowUs));
-        case ShowGeneration news -> resend(from, news, nowUs);
+        case ShowGeneration news -> learn(from, news);
         case MapReply reply -> maps.receive(reply);
         default -> badMessages++;
       }
@@ -146,7 +175,7 @@ public final class TraceRelay implements PeerMachine {
 
   @Override
   public void tick(long nowUs) {
-    wake(nowUs);
+
     while (!oldestFirst.isEmpty()) {
       var oldest = oldestFirst.firstEntry();
       if (nowUs - oldest.getValue().sentUs < ATTEMPT_US) {
@@ -171,53 +200,13 @@ public final class TraceRelay implements PeerMachine {
     return badMessages;
   }
 
-  private void wake(long nowUs) {
-    if (nowUs - PAUSE_US > awakeUs) {
-      backlogUntilUs = nowUs + ATTEMPT_US;
-      oldestFirst.values().forEach(attempt -> attempt.mayBeSaved = true);
-    }
-    awakeUs = nowUs;
-  }
-
-  private void begin(
-      Entry.Chunk chunk, List<String> untried, List<Consumer<UploadResult>> callers, long nowUs) {
-    boolean first = !confirmed.contains(groups.forViewer(chunk.viewer()).getFirst());
-    byte[] message = TraceCodec.encode(new Upload(chunk, first));
-    Digest id = Digest.of(message);
-    Attempt attempt = oldestFirst.computeIfAbsent(id, _ -> new Attempt(chunk, message, untried));
-    attempt.mayBeSaved |= nowUs < backlogUntilUs;
-    attempt.callers.addAll(callers);
-    if (attempt.callers.size() == callers.size()) {
-      tryNextStore(id, attempt, nowUs);
-    }
-  }
-
-  /**
-   * Uploads that the store turns away for their generation are sent again, in the one that it
-   * names. One that may be saved already is left to its player, who knows.
-   */
-  private void resend(String store, ShowGeneration news, long nowUs) {
-    if (nowUs >= backlogUntilUs) {
-      generations.put(news.show(), news.generation());
-    }
-    List<Attempt> stale =
-        oldestFirst.values().stream()
-            .filter(
-                attempt -> attempt.store.equals(store) && attempt.chunk.show().equals(news.show()))
-            .filter(attempt -> attempt.chunk.generation() != news.generation())
-            .toList();
-    oldestFirst.values().removeAll(Set.copyOf(stale));
-    for (Attempt attempt : stale) {
-      if (attempt.mayBeSaved) {
-        finish(Digest.of(attempt.message), attempt, UploadResult.RETRY);
-        continue;
+  private void learn(String store, ShowGeneration news) {
+    for (List<String> group : groups.members()) {
+      if (group.contains(store)) {
+        named
+            .computeIfAbsent(StoreGroups.name(group), _ -> new HashMap<>())
+            .put(news.show(), news.generation());
       }
-      // A store that lags behind the delete has had its turn.
-      List<String> untried = new ArrayList<>(attempt.untried);
-      if (news.generation() > attempt.chunk.generation()) {
-        untried.addFirst(store);
-      }
-      begin(attempt.chunk.inGeneration(news.generation()), untried, attempt.callers, nowUs);
     }
   }
 
@@ -225,9 +214,6 @@ public final class TraceRelay implements PeerMachine {
     Attempt attempt = oldestFirst.get(id);
     if (attempt == null) {
       return;
-    }
-    if (result == UploadResult.SAVED && !confirmed.contains(store)) {
-      confirmed.addAll(groups.forViewer(attempt.chunk.viewer()));
     }
     if (result != UploadResult.RETRY) {
       finish(id, attempt, result);

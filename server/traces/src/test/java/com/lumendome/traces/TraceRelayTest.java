@@ -7,14 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage;
 import com.lumendome.traces.wire.TraceMessage.Outcome;
 import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class TraceRelayTest {
   private final List<String> asked = new ArrayList<>();
@@ -59,17 +59,18 @@ class TraceRelayTest {
     assertThat(relay.turnedAway()).isEqualTo(1);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void anUploadThatWaitedOutAPauseIsNotMovedPastAShowsDelete(boolean paused) {
-    long nowUs = TraceRelay.PAUSE_US + (paused ? 1 : 0);
-    relay.tick(0);
-    relay.upload(Chunks.SHOW, "ann", Chunks.of("ann", 0).bytes(), results::add, nowUs);
-
-    relay.receive(asked.getFirst(), TraceCodec.encode(new ShowGeneration(Chunks.SHOW, 1)), nowUs);
-
-    assertThat(asked).hasSize(paused ? 1 : 2);
-    assertThat(results).isEqualTo(paused ? List.of(RETRY) : List.of());
+  @Test
+  void anUploadIsNotMovedPastAShowsDelete() {
+    List<TraceMessage> sent = new ArrayList<>();
+    TraceRelay site =
+        new TraceRelay(
+            List.of(List.of("a", "b", "c")), (_, bytes) -> sent.add(TraceCodec.decode(bytes)));
+    site.upload(Chunks.of("ann", 0), results::add, 0);
+    site.receive("a", TraceCodec.encode(new ShowGeneration(Chunks.SHOW, 1)), 0);
+    LongStream.rangeClosed(1, 3).forEach(attempt -> site.tick(attempt * TraceRelay.ATTEMPT_US));
+    assertThat(sent).hasSize(3).allMatch(it -> ((Upload) it).chunk().generation() == 0);
+    assertThat(results).containsExactly(RETRY);
+    assertThat(site.generation(Chunks.SHOW, "ann")).isOne();
   }
 
   private void upload(Entry.Chunk chunk) {
@@ -77,7 +78,7 @@ class TraceRelayTest {
   }
 
   private void saved(Entry.Chunk chunk) {
-    Digest id = Digest.of(TraceCodec.encode(new Upload(chunk, true)));
+    Digest id = Digest.of(TraceCodec.encode(new Upload(chunk)));
     relay.receive(
         asked.getFirst(),
         TraceCodec.encode(new Outcome(SAVED, List.of(id))),

@@ -104,8 +104,7 @@ record SavedTraces(Stopwatch watch, StoreRig rig, TraceLoad load, int viewers) {
       Folders.delete(rig.cluster().dataFolder(store));
     }
     rig.start(rig.stores());
-    Lap lap =
-        watch.lumen("traces", "restore", rig.clusterFile(), backup, "--despite-silent-sites").lap();
+    Lap lap = watch.lumen("traces", "restore", rig.clusterFile(), backup).lap();
     require(heldByAny() == chunks(), "the restore lacks chunks");
     return lap;
   }
@@ -141,7 +140,7 @@ record SavedTraces(Stopwatch watch, StoreRig rig, TraceLoad load, int viewers) {
     return Lap.since(dueNs, null);
   }
 
-  private int heldByAny() {
+  private int heldByAny() throws IOException {
     BitSet held = new BitSet();
     try (TraceClient client = new TraceClient(rig.cluster())) {
       MergedRead read = client.readAll();

@@ -11,6 +11,7 @@ import com.lumendome.node.config.Settings;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.seats.RegistrarServer;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.Entry;
@@ -28,8 +29,9 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /**
- * Groups of trace stores on loopback with TLS, each store a process, and sites in this process that
- * do nothing but relay uploads. Stores are named {@code traces1}, {@code traces2} and so on.
+ * Groups of trace stores on loopback with TLS, each store a process. This process holds the control
+ * log, and sites that do nothing but relay uploads. Stores are named {@code traces1}, {@code
+ * traces2} and so on.
  */
 public final class StoreRig implements AutoCloseable {
   private static final long READY_NS = Duration.ofMinutes(2).toNanos();
@@ -40,6 +42,7 @@ public final class StoreRig implements AutoCloseable {
   private final String classPath;
   private final ClusterFile cluster;
   private final Map<String, Process> processes = new HashMap<>();
+  private final List<Node> registrars = new ArrayList<>();
   private final List<Site> sites = new ArrayList<>();
 
   /** Writes the cluster file and keys, and starts the sites. The stores are not yet started. */
@@ -64,6 +67,10 @@ public final class StoreRig implements AutoCloseable {
             usual.settings(), usual.origins(), usual.registrarGroups(), storeGroups, usual.sites());
     cluster.write(clusterFile());
     KeyMaker.issueMissing(cluster);
+    for (String id : cluster.registrarIds().getFirst()) {
+      registrars.add(new Node(clusterFile(), id, Role.REGISTRAR));
+      RegistrarServer.start(registrars.getLast());
+    }
     for (SiteSpec spec : cluster.sites()) {
       Node node = new Node(clusterFile(), spec.id(), Role.EDGE);
       Site site = new Site(node, new TraceRelay(cluster.traceIds(), node.peers()));
@@ -132,5 +139,6 @@ public final class StoreRig implements AutoCloseable {
   public void close() {
     processes.keySet().forEach(this::kill);
     sites.forEach(site -> site.node().close());
+    registrars.forEach(Node::close);
   }
 }

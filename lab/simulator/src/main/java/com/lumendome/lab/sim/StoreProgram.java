@@ -3,6 +3,8 @@ package com.lumendome.lab.sim;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
@@ -29,8 +31,14 @@ final class StoreProgram implements Program {
   @Override
   public PeerMachine start(Host host) {
     StoreConfig config =
-        new StoreConfig(host.name(), groups, host.random().nextLong(), Scenario.HISTORY_PREFIX);
-    return new TraceStore(config, disk, witness, host, Runnable::run);
+        new StoreConfig(
+            host.name(),
+            new StoreGroups(groups).groupOf(host.name()),
+            host.random().nextLong(),
+            Scenario.HISTORY_PREFIX);
+    TraceStore store = new TraceStore(config, new MemoryLog(), disk, witness, host, Runnable::run);
+    store.useGroups(groups, groups);
+    return store;
   }
 
   @Override

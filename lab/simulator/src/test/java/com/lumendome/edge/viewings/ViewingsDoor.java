@@ -3,9 +3,9 @@ package com.lumendome.edge.viewings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.Ban;
 import com.lumendome.node.http.Request;
-import com.lumendome.traces.DeletedViewers;
-import com.lumendome.traces.wire.Entry.Tombstone;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
@@ -16,9 +16,8 @@ import java.util.Map;
 
 /** Lets the fuzzer reach the parsers that are private to this package. */
 public final class ViewingsDoor {
+
   private static final ViewingQuery ALL = new ViewingQuery("", "", 0, Long.MAX_VALUE);
-  private static final DeletedViewers ANN =
-      DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
 
   private ViewingsDoor() {}
 
@@ -26,7 +25,10 @@ public final class ViewingsDoor {
   public static void file(Path folder, byte[] input) throws IOException {
     Path file = Files.write(folder.resolve("2027-01-01-000001.jsonl"), input);
     new ViewingFiles(folder, ViewingArchive.MAX_BYTES)
-        .erase(record -> ANN.covers(record.viewer(), record.cid()));
+        .erase(
+            record ->
+                Ban.covering(record.viewer(), Digest.parse(record.cid()))
+                    .contains(Ban.of("ann", Digest.ZERO)));
     for (ViewingRecord record : ViewingFiles.read(file, ALL).toList()) {
       assertThat(List.of(record.site(), record.title(), record.end())).doesNotContainNull();
       assertThat(record.viewer()).isNotEqualTo("ann");

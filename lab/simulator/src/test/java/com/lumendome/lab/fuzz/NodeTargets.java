@@ -4,15 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.viewings.ViewingsDoor;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.control.Outcome;
+import com.lumendome.node.erasures.ErasureSummary;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.http.Json;
 import com.lumendome.origin.CopyLabel;
 import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.StoredCopy;
-import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.disk.ChunkAges;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
-import com.lumendome.traces.server.DeletesFeed;
 import com.lumendome.traces.wire.ClockReading;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,11 +36,9 @@ final class NodeTargets {
       "msd":300,"played_ms":8,"bsa":1,"bsda":40,"last_stall":5,"quality_db":36.5,"moves":0,\
       "refusals":0,"pt":7,"mtp":null,"end":"left","cause":null}
       """;
-  private static final String NEWS =
-      """
-      {"tag":"1f","viewers":{"keys":["%s/%<s"]}}
-      """
-          .formatted(SHOW);
+  private static final String ERASURE =
+      "{\"kind\":\"EraseShow\",\"show\":\"%s\",\"generation\":7,\"era\":\"e\"}"
+          .formatted("ab".repeat(32));
 
   private NodeTargets() {}
 
@@ -51,7 +51,7 @@ final class NodeTargets {
             VIEWING.formatted("ann", SHOW) + VIEWING.formatted("bob", SHOW),
             input -> ViewingsDoor.file(own, input)),
         target("viewing-query", "ann & b+b\nencore%20\n17", ViewingsDoor::query),
-        target("deleted-viewers", NEWS, NodeTargets::news),
+        target("erasures", ERASURE, NodeTargets::erasure),
         target(
             "marks-of-age",
             "{\"heads\":{\"5\":{\"-7\":3},\"9\":{\"-7\":4,\"8\":1}}}",
@@ -70,10 +70,13 @@ final class NodeTargets {
             }));
   }
 
-  private static void news(byte[] input) {
-    DeletesFeed.News news = Json.read(input, DeletesFeed.News.class);
-    assertThat(news.tag()).isNotNull();
-    assertThat(DeletedViewers.NONE.and(news.viewers())).isEqualTo(news.viewers());
+  /** A change that is refused leaves all as it was. */
+  private static void erasure(byte[] input) {
+    MemoryLog log = new MemoryLog();
+    ErasureSummary before = Erasures.in(log).summary();
+    if (log.propose(Erasures.KIND, input).join() instanceof Outcome.Refused) {
+      assertThat(Erasures.in(log).summary()).isEqualTo(before);
+    }
   }
 
   /** Whatever one peer says, a store dates nothing earlier than the other does. */

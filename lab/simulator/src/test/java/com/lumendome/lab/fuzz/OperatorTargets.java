@@ -3,21 +3,23 @@ package com.lumendome.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.Purge;
 import com.lumendome.traces.operator.Backup;
+import com.lumendome.traces.operator.DeleteList;
 import com.lumendome.traces.operator.MergedRead;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ExpiryVote;
-import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /** What an operator brings back or sends: a backup's files, and the body of a restore. */
 final class OperatorTargets {
@@ -26,7 +28,7 @@ final class OperatorTargets {
       List.of(
           new Entry.Chunk(SHOW, "ann", ViewerTargets.CHUNK),
           new Entry.Tombstone(SHOW, "bob"),
-          new ShowDelete(Digest.of(new byte[1]), 7).record(),
+          new Entry.Tombstone(BanNote.NO_SHOW, Digest.of(new byte[1]) + " 7"),
           new ExpiryVote("t1", 1, 1).tombstone(),
           new ExpiryVote("t2", 1, 2).tombstone());
 
@@ -40,9 +42,9 @@ final class OperatorTargets {
     Backup.write(
         new MergedRead(
             List.of(List.of("t1", "t2", "t3")), (_, after) -> after == null ? page : List.of()),
-        Set.of(),
-        null,
-        List.of(),
+        new DeleteList().add(ENTRIES),
+        Erasures.in(new MemoryLog()).summary(),
+        "",
         Instant.EPOCH,
         backup,
         _ -> {});

@@ -9,11 +9,15 @@ import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.ErasureChange;
 import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
@@ -161,12 +165,10 @@ final class PeerTargets {
             new TraceMessage.MapReply(
                 window, 1, 0L, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),
             new TraceMessage.SampleQuery(window, 8),
-            new TraceMessage.Upload(ENTRY, true),
             new TraceMessage.MembershipQuery(1),
             new TraceMessage.MembershipReply(1),
             new TraceMessage.SampleReply(window, List.of(ENTRY)),
-            new TraceMessage.TombstoneQuery(0, 10, "t7,t8,t9"),
-            new TraceMessage.TombstoneReply(1, 0, List.of(TOMBSTONE)),
+            new TraceMessage.TombstoneQuery(),
             new TraceMessage.Declined(List.of(TOMBSTONE)))
         .map(TraceCodec::encode)
         .toList();
@@ -177,6 +179,7 @@ final class PeerTargets {
     Queue<Runnable> network = new ArrayDeque<>();
     Map<String, TraceStore> stores = new LinkedHashMap<>();
     long[] nowUs = {0};
+    MemoryLog log = new MemoryLog();
     for (String name : GROUPS.stream().flatMap(List::stream).toList()) {
       Peers peers =
           (to, message) -> {
@@ -184,10 +187,13 @@ final class PeerTargets {
               network.add(() -> stores.get(to).receive(name, message, nowUs[0]));
             }
           };
-      StoreConfig config = new StoreConfig(name, GROUPS, stores.size() + 1, "");
+      StoreConfig config =
+          new StoreConfig(name, new StoreGroups(GROUPS).groupOf(name), stores.size() + 1, "");
       stores.put(
           name,
-          new TraceStore(config, new MemoryStorage(), new MemoryWitness(), peers, Runnable::run));
+          new TraceStore(
+              config, log, new MemoryStorage(), new MemoryWitness(), peers, Runnable::run));
+      stores.get(name).useGroups(GROUPS, GROUPS);
     }
     TraceRelay relay = new TraceRelay(GROUPS, NOBODY);
     relay.crowdMap(SHOW, 0, 0);
@@ -198,7 +204,11 @@ final class PeerTargets {
       if (tick == 10) {
         assertThat(stores.get("t1").health(nowUs[0]).votes()).isTrue();
         stores.get("t1").save(ENTRY, _ -> {}, nowUs[0]);
-        stores.get("t1").save(TOMBSTONE, _ -> {}, nowUs[0]);
+        new ErasureChange.BanViewers(
+                List.of(Ban.of(TOMBSTONE.viewer(), TOMBSTONE.show()).key()), false)
+            .proposeTo(log)
+            .join()
+            .orThrow();
       }
       if (tick == 13) {
         byte[] query = TraceCodec.encode(new TraceMessage.MapQuery(MapWindow.of(SHOW, 0), 0, 0L));

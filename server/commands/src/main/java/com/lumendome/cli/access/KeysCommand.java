@@ -6,14 +6,12 @@ import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
 import com.lumendome.node.control.ControlClient;
 import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.keys.KeyMaker;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.NotedTraceGroups;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.keys.TicketAlgorithm;
 import com.lumendome.node.keys.TicketKeys;
@@ -65,10 +63,6 @@ public final class KeysCommand {
     ClusterFile cluster = read(clusterFile);
     List<Member> members =
         only == null ? cluster.members() : only.stream().map(cluster::member).toList();
-    if (members.stream()
-        .anyMatch(it -> it.role() == Role.TRACES && !NotedTraceGroups.hasKeys(cluster, it.id()))) {
-      NotedTraceGroups.checkBeforeIssuing(cluster);
-    }
     for (Member member : members) {
       maker(cluster).issue(member);
     }

@@ -91,6 +91,9 @@ final class MapRollOut implements AutoCloseable {
   /** Throws {@link BadInputException} if a node could not run on the map. */
   void checkMap() {
     next.sites().forEach(edge -> EdgeServer.check(next, edge.id()));
+    refuseIfAny(
+        steps.getFirst().removedUnsealed().stream().flatMap(List::stream).toList(),
+        "the map would give up a trace group with all that it has saved. Replace one store at a time, or first apply a map in which the group has 'sealed: true', and back it up");
     if (next.settings().tls()) {
       steps.getLast().placed().forEach(new KeyMaker(next, InstantSource.system())::check);
     }

@@ -8,7 +8,6 @@ import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.map.MapClient;
-import com.lumendome.node.map.MapFeed;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Mixin;
@@ -36,9 +35,7 @@ public final class NodeArguments {
     Background.endProcessOnBug();
     Node node = new Node(file, id, role);
     RestartCommand.addRoute(node, file);
-    if (role == Role.TRACES) {
-      MapFeed.followOthers(node);
-    }
+
     return node;
   }
 }

@@ -5,12 +5,10 @@ import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.operator.Backup;
-import com.lumendome.traces.operator.SiteStores;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,8 +34,7 @@ final class TracesBackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterFile cluster = clusterFile.read();
-    List<String> late = SiteStores.usingAChangingGroup(cluster);
+    ClusterFile cluster = clusterFile.readCommitted().orRefuse("no backup was made");
     Backup.Summary made;
     try (TraceClient client = new TraceClient(cluster);
         Progress progress = new Progress("Chunks")) {
@@ -46,11 +43,6 @@ final class TracesBackupCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf("Wrote %d chunks and %d deletes to %s%n", made.chunks(), made.deletes(), out);
-    if (!late.isEmpty()) {
-      throw new IOException(
-          "the backup is whole, but only some sites may send uploads to one of its groups: %s. If that group is being removed, restart them without it, and make the backup again"
-              .formatted(String.join(", ", late)));
-    }
     return ExitStatus.OK;
   }
 }

@@ -21,15 +21,14 @@ import picocli.CommandLine.Spec;
     description = "Runs a trace store, or exports, deletes, backs up or restores saved traces.",
     customSynopsis = {
       "lumen traces CLUSTER.yaml ID",
-      "       lumen traces export|delete|backup|restore|forget|adopt ..."
+      "       lumen traces export|delete|backup|restore ..."
     },
     subcommands = {
       TracesExportCommand.class,
       TracesDeleteCommand.class,
       TracesBackupCommand.class,
       TracesRestoreCommand.class,
-      TracesForgetCommand.class,
-      TracesAdoptCommand.class
+      TracesForgetCommand.class
     })
 public final class TracesCommand implements Callable<Integer> {
   @Spec CommandSpec spec;

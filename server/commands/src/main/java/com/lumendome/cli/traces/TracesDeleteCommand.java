@@ -10,7 +10,6 @@ import com.lumendome.node.catalogue.CatalogueClient;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.operator.TraceClient;
@@ -18,7 +17,6 @@ import com.lumendome.traces.server.DeleteRequest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -70,7 +68,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
       throw new BadInputException("the viewer's name did not arrive as UTF-8; set LC_ALL=C.UTF-8");
     }
     KnownMap map = clusterFile.readCommitted();
-    ClusterFile cluster = map.cluster();
+    ClusterFile cluster = map.orRefuse("nothing was deleted");
     CompletableFuture<List<String>> removedSites =
         viewer == null
             ? CompletableFuture.completedFuture(List.of())
@@ -79,7 +77,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
       if (show != null) {
         for (String id : ids(cluster, client, show)) {
           if (viewer == null) {
-            reportShow(client.deleteShow(id, Instant.now()), id);
+            reportShow(client.deleteShow(id), id);
           } else {
             delete(client, new DeleteRequest(viewer, id), "show " + id);
           }
@@ -87,6 +85,9 @@ final class TracesDeleteCommand implements Callable<Integer> {
       } else if (viewer != null) {
         delete(client, new DeleteRequest(viewer, null), "all shows");
       }
+    }
+    if (!clusterFile.readCommitted().cluster().traceIds().equals(cluster.traceIds())) {
+      doubts.add("the trace groups have changed meanwhile, so run it again");
     }
     doubts.addAll(removedSites.join());
     doubts.forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
@@ -123,27 +124,18 @@ final class TracesDeleteCommand implements Callable<Integer> {
         }
         doubtUntitled(stores, held, catalogue);
       } else {
-        for (ShowEntry uncertain : catalogue.resolve(asId).uncertainTwins()) {
-          String twin = uncertain.id();
-          ids.remove(twin);
+        for (ShowEntry shared : catalogue.resolve(asId).uncertainTwins()) {
+          String twin = shared.id();
+          // Sites save traces under the ticket's show, so only a viewer's records need the twin.
           if (held.contains(twin) && hasChunks(stores, twin)) {
+            ids.remove(twin);
             doubts.add(
-                "the AV1 show %s may have viewers of this version and of another, so its chunks were kept. To delete them, give that id"
+                "the AV1 show %s has chunks from before release 0.7.0, or of its own tickets. They may be another version's, and were kept. To delete them, give that id"
                     .formatted(twin));
           }
         }
       }
       return ids;
-    } catch (LogUnavailableException e) {
-      if (!asId.matches("[0-9a-f]{64}")) {
-        throw e;
-      }
-      boolean mayMissATwin = viewer != null || !Set.of(asId).containsAll(held);
-      if (mayMissATwin && !KnownMap.hasNeverHadALog(cluster)) {
-        doubts.add(
-            "the catalogue does not answer, so this is taken for one id, and not for a title or a film in two codecs; repeat the delete once it answers");
-      }
-      return Set.of(asId);
     }
   }
 

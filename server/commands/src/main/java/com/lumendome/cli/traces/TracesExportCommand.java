@@ -32,7 +32,8 @@ final class TracesExportCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Export export;
-    try (TraceClient client = new TraceClient(clusterFile.read())) {
+    try (TraceClient client =
+        new TraceClient(clusterFile.readCommitted().orRefuse("nothing was exported"))) {
       export = Export.write(client.readAll(), out);
     }
     spec.commandLine()

@@ -1,52 +1,19 @@
 package com.lumendome.cli.traces;
 
-import com.lumendome.cli.common.ClusterArgument;
-import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.node.map.KnownMap;
-import com.lumendome.traces.operator.TraceClient;
-import java.io.IOException;
+import com.lumendome.media.BadInputException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** {@code lumen traces forget}. */
-@Command(
-    name = "forget",
-    description = "Gives up a group that has left the cluster file, and its traces. Stop it first.")
+/** Two commands of release 0.6.1, which now only name what has replaced them. */
+@Command(name = "forget", aliases = "adopt", hidden = true)
 final class TracesForgetCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
-
-  @Mixin ClusterArgument clusterFile;
-
-  @Option(
-      names = "--group",
-      required = true,
-      split = ",",
-      paramLabel = "ID",
-      description = "Its three stores.")
-  List<String> stores;
-
-  @Option(
-      names = "--dead-sites",
-      split = ",",
-      paramLabel = "ID",
-      description =
-          "Sites that do not answer, and that you know do not run. One that is only cut off could go on saying saved to a deleted viewer.")
-  List<String> deadSites = List.of();
+  @CommandLine.Unmatched List<String> arguments = List.of();
 
   @Override
-  public Integer call() throws IOException {
-    KnownMap map = clusterFile.readCommitted();
-    try (TraceClient client = new TraceClient(map.cluster())) {
-      client.forget(stores, deadSites, map);
-    }
-    spec.commandLine()
-        .getOut()
-        .printf("Export and delete no longer need the group %s%n", String.join(",", stores));
-    return ExitStatus.OK;
+  public Integer call() {
+    throw new BadInputException(
+        "the control log now holds the trace groups and their deletes. To remove a group, seal it and then take it out, each with 'lumen map apply'. 'lumen upgrade finish' takes over older stores");
   }
 }

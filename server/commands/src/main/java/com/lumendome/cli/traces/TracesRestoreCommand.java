@@ -4,8 +4,8 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.media.Digest;
+import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.map.KnownMap;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.Restore;
 import java.io.IOException;
@@ -50,26 +50,22 @@ final class TracesRestoreCommand implements Callable<Integer> {
           "Whether the names that another cluster's backup knows as deleted are the same people's here.")
   Optional<Restore.Viewers> viewers = Optional.empty();
 
-  @Option(
-      names = "--despite-silent-sites",
-      description =
-          "Restores into rebuilt stores although a site does not answer, or the cluster's map cannot be read. That undoes any delete which only such a site knows.")
+  /** Sites no longer hold deletes of their own. Scripts for 0.6.1 may still pass it. */
+  @Option(names = "--despite-silent-sites", hidden = true)
   boolean despiteSilentSites;
 
   @Override
   public Integer call() throws IOException {
-    KnownMap map = clusterFile.readCommitted();
     Backup backup = Backup.open(folder);
+    ClusterFile cluster = clusterFile.readCommitted().orRefuse("nothing was restored");
     Restore.Outcome outcome;
     try (Progress progress = new Progress("Restoring")) {
       outcome =
           Restore.run(
-              map,
+              cluster,
               backup,
               new Restore.Choices(
-                  despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()),
-                  viewers,
-                  despiteSilentSites),
+                  despiteDelete.stream().map(Digest::parse).collect(Collectors.toSet()), viewers),
               Instant.now(),
               done -> progress.show(done, backup.summary().chunks()));
     }
@@ -92,14 +88,9 @@ final class TracesRestoreCommand implements Callable<Integer> {
       out.printf("Left out %d that are older than keep_traces_days.%n", outcome.expired());
     }
     out.printf(
-        "If the stores have lost their disks, deletes since %s are known only from %s and from the sites.%n",
+        "If the cluster has lost its control log, deletes since %s are known only from %s.%n",
         backup.summary().began().truncatedTo(ChronoUnit.SECONDS),
-        new Keys(map.cluster().settings().keys()).deleteLogFolder());
-    if (!outcome.silentSites().isEmpty()) {
-      out.printf(
-          "These sites did not answer, so run it again when they do: %s%n",
-          String.join(", ", outcome.silentSites()));
-    }
+        new Keys(cluster.settings().keys()).deleteLogFolder());
     outcome.doubts().forEach(doubt -> spec.commandLine().getErr().println("lumen: " + doubt));
     return outcome.doubts().isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
   }

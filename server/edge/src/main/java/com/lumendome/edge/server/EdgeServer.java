@@ -47,7 +47,6 @@ import com.lumendome.node.control.ControlLog;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.node.keys.FirstRegistrars;
 import com.lumendome.node.tickets.NodeAccess;
-import com.lumendome.traces.operator.SiteStores;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -146,7 +145,7 @@ public final class EdgeServer {
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
-    SiteStores.install(node);
+    driver.site().followErasures(access.log());
     node.readyUnless(() -> problem(access.log()));
     node.describeWith(this::status);
     node.onChange(this::follow);
@@ -213,6 +212,7 @@ public final class EdgeServer {
     SiteSurroundings surroundings = plan.surroundings();
     node.loop().execute(_ -> assembly.follow(surroundings));
     share.update();
+    node.loop().execute(_ -> driver.site().traceGroups(cluster.openTraceIds()));
   }
 
   private void useSources(ClusterFile cluster) {

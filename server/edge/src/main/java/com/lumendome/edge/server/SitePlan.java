@@ -42,7 +42,7 @@ record SitePlan(ClusterFile cluster, String id) {
         spec().viewers(),
         neighborUrls(),
         SeatMap.of(cluster),
-        cluster.traceIds());
+        cluster.openTraceIds());
   }
 
   CacheLimits cacheLimits() {

@@ -2,8 +2,10 @@ package com.lumendome.edge.viewings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.traces.DeletedViewers;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -14,15 +16,16 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Saves the records of viewings, keeps them within their bounds, and carries out deletes. Ended
@@ -45,10 +48,15 @@ final class ViewingArchive {
 
   private final Viewings viewings;
   private final ViewingFiles files;
-  private final Supplier<DeletedViewers> deletes;
+  private final Supplier<Erasures> deletes;
 
-  /** Lists the deletes that have been carried out, so that a restart need not read the records. */
+  /**
+   * Has the fingerprint of the bans that were carried out, so a restart need not read the records.
+   */
   private final Path erasedFile;
+
+  /** Releases up to 0.6.1 listed here what the stores had told them. It no longer changes. */
+  private final Path oldListFile;
 
   /** Ended, and not yet on the disk. Guarded by this, as are the next two. */
   private final List<ViewingRecord> unwritten = new ArrayList<>();
@@ -62,17 +70,16 @@ final class ViewingArchive {
   private final AtomicBoolean savingSoon = new AtomicBoolean();
   private final AtomicBoolean unsavedGoodbye = new AtomicBoolean();
 
-  private volatile DeletedViewers erased = DeletedViewers.NONE;
+  private volatile Set<String> oldList = Set.of();
+  private volatile long erased;
   private boolean erasedIsSaved = true;
 
-  /** The latest of {@link #deletes} that is among those; null until there is one. */
-  private volatile @Nullable DeletedViewers handled;
-
-  ViewingArchive(Viewings viewings, Path folder, long maxBytes, Supplier<DeletedViewers> deletes) {
+  ViewingArchive(Viewings viewings, Path folder, long maxBytes, Supplier<Erasures> deletes) {
     this.viewings = viewings;
     this.files = new ViewingFiles(folder, maxBytes);
     this.deletes = deletes;
-    erasedFile = folder.resolve("erased");
+    erasedFile = folder.resolve("erased-bans");
+    oldListFile = folder.resolve("erased");
   }
 
   /**
@@ -127,15 +134,13 @@ final class ViewingArchive {
 
   /** Whether a delete has yet to be carried out on the disk. */
   boolean isErasing() {
-    return !deletes.get().equals(handled);
+    return deletes.get().fingerprint() != erased;
   }
 
-  /** All that this site has ever learned. Once that has been read, it waits for no disk. */
-  DeletedViewers deleted() throws IOException {
-    if (!recovered) {
-      recover();
-    }
-    return erased.and(deletes.get());
+  /** What an earlier release had this site erase. */
+  List<String> oldDeletes() throws IOException {
+    recover();
+    return List.copyOf(oldList);
   }
 
   /** A viewing may come twice, if it ends meanwhile. A deleted viewer's never come. */
@@ -177,10 +182,13 @@ final class ViewingArchive {
   /** Reads what the last process left, once. */
   private synchronized void recover() throws IOException {
     if (!recovered) {
-      if (Files.exists(erasedFile)) {
-        String text = new String(Files.readAllBytes(erasedFile), UTF_8);
-        erased = new DeletedViewers(text.lines().collect(Collectors.toSet()));
+      if (Files.exists(oldListFile)) {
+        oldList =
+            new String(Files.readAllBytes(oldListFile), UTF_8).lines().collect(Collectors.toSet());
       }
+      String note =
+          Files.exists(erasedFile) ? new String(Files.readAllBytes(erasedFile), UTF_8) : "";
+      erased = note.matches("[0-9a-f]{16}") ? HexFormat.fromHexDigitsToLong(note) : 0;
       files.dropDrafts();
       files.readOpen().forEach(record -> unwritten.add(record.cutShort()));
       recovered = true;
@@ -217,25 +225,27 @@ final class ViewingArchive {
     }
   }
 
-  private void erase(DeletedViewers latest) throws IOException {
-    if (!latest.equals(handled) && !erased.keys().containsAll(latest.keys())) {
-      files.erase(record -> latest.covers(record.viewer(), record.cid()));
-      erased = erased.and(latest);
+  private void erase(Erasures latest) throws IOException {
+    long bans = latest.fingerprint();
+    if (bans != erased) {
+      files.erase(record -> isDeleted(record, latest));
+      erased = bans;
       erasedIsSaved = false;
     }
-    handled = latest;
     if (!erasedIsSaved) {
-      AtomicFiles.writePrivate(erasedFile, String.join("\n", erased.keys()).getBytes(UTF_8));
+      AtomicFiles.writePrivate(erasedFile, HexFormat.of().toHexDigits(erased).getBytes(UTF_8));
       erasedIsSaved = true;
     }
   }
 
   private List<ViewingRecord> kept(List<ViewingRecord> records) {
-    DeletedViewers latest = deletes.get();
-    return records.stream()
-        .filter(
-            it -> !latest.covers(it.viewer(), it.cid()) && !erased.covers(it.viewer(), it.cid()))
-        .toList();
+    Erasures latest = deletes.get();
+    return records.stream().filter(it -> !isDeleted(it, latest)).toList();
+  }
+
+  private boolean isDeleted(ViewingRecord record, Erasures latest) {
+    return Ban.covering(record.viewer(), Digest.parse(record.cid())).stream()
+        .anyMatch(ban -> latest.has(ban) || (!oldList.isEmpty() && oldList.contains(ban.key())));
   }
 
   private static LocalDate dayOf(ViewingRecord record) {

@@ -5,23 +5,25 @@ import com.lumendome.node.Causes;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.erasures.Erasures;
+import com.lumendome.node.erasures.ErasuresClient;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Turns;
 import com.lumendome.node.tickets.NodeAccess;
-import com.lumendome.traces.DeletedViewers;
 import com.lumendome.traces.MeasuredTime;
-import com.lumendome.traces.server.DeletesFeed;
+import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.upgrade.DeletesImport;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
-import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -31,8 +33,6 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Joins the {@link Viewings} and their {@link ViewingArchive} to an edge's node. */
 public final class ViewingDesk implements AutoCloseable {
@@ -41,7 +41,6 @@ public final class ViewingDesk implements AutoCloseable {
   /** A disk that hangs must not keep the edge from stopping. */
   private static final long CLOSING_S = 2;
 
-  /** How soon a delete begins to leave the disk. A query asks at once. */
   private static final long ASKING_S = 10;
 
   /** Each holds one file of records in memory. */
@@ -55,41 +54,31 @@ public final class ViewingDesk implements AutoCloseable {
   /** An arrival's report reaches the metrics after this, and the wait for silent sites. */
   private static final int ARRIVALS_MS = 500;
 
-  private static final Logger LOG = LoggerFactory.getLogger(ViewingDesk.class);
-
-  /** Stores that start or restart with the site are silent for less than this. */
-  private static final long QUIET_US = 60_000_000;
-
   private final AgreedClock wall = new AgreedClock(InstantSource.system(), MachineLoop::nowUs);
   private final Turns queries = new Turns(QUERIES, "queries for viewing records");
   private final ExecutorService readers =
       Executors.newFixedThreadPool(
           QUERIES, Thread.ofPlatform().name("viewings-query").daemon().factory());
   private final Node node;
-  private final DeleteWatch deletes;
+  private final ControlLog log;
+  private final StoreClocks storeClocks;
   private final Viewings viewings;
   private final ViewingArchive archive;
   private final ScheduledExecutorService thread = Background.timer("viewings");
-  private final ScheduledExecutorService asking = Background.timer("deletes");
+  private final ScheduledExecutorService asking = Background.timer("store-clocks");
   private final ScheduledExecutorService settling = Background.timer("arrivals");
 
-  /** When it last had every delete, or else when it started. */
+  /** When it was last seen to follow the control log, or else when it started. */
   private volatile long informedUs = MachineLoop.nowUs();
-
-  /** The asking thread's. */
-  private boolean warned;
 
   /** For a node that has not started yet. Close it after the viewer port. */
   public ViewingDesk(Node node, NodeAccess access) {
     this.node = node;
-    deletes =
-        new DeleteWatch(
+    log = access.log();
+    storeClocks =
+        new StoreClocks(
             () -> node.cluster().traceIds(),
-            (store, target) -> node.client().get(store, target, STALL_MS),
-            new LostDeletes(
-                this::everDeleted,
-                (store, body) ->
-                    node.client().post(store, DeletesFeed.RECEIPTS_PATH, body, STALL_MS)),
+            store -> node.client().get(store, TraceServer.CLOCK_PATH, STALL_MS),
             wall);
     viewings =
         new Viewings(
@@ -103,7 +92,7 @@ public final class ViewingDesk implements AutoCloseable {
             viewings,
             node.dataFolder().resolve("viewings"),
             ViewingArchive.MAX_BYTES,
-            deletes::known);
+            () -> Erasures.in(log));
     Gauge.builder("lumen.viewings.erasing", () -> archive.isErasing() ? 1 : 0)
         .register(node.metrics());
     Gauge.builder(
@@ -119,12 +108,15 @@ public final class ViewingDesk implements AutoCloseable {
             Access.NODE,
             request -> Response.json(arrivals.answer(request.json(HeldReports.Question.class))))
         .get(ViewingQuery.PATH, Access.OPERATOR, this::answer)
-        .get(DeletesFeed.SITE_PATH, Access.OPERATOR, this::tellDeletes);
+        .get(
+            DeletesImport.SITE_PATH,
+            Access.OPERATOR,
+            _ -> Response.json(new DeletesImport.SiteList(archive.oldDeletes())));
     Retention retention =
         new Retention(wall, MeasuredTime.thisBoot(), node.dataFolder().resolve("viewing-ages"));
     viewings.onEnd(this::ended);
     thread.scheduleWithFixedDelay(() -> attempt(() -> keepUp(retention)), 0, 1, TimeUnit.SECONDS);
-    asking.scheduleWithFixedDelay(this::askStores, 0, ASKING_S, TimeUnit.SECONDS);
+    asking.scheduleWithFixedDelay(storeClocks::refresh, 0, ASKING_S, TimeUnit.SECONDS);
   }
 
   public Viewings viewings() {
@@ -146,6 +138,9 @@ public final class ViewingDesk implements AutoCloseable {
   }
 
   private void keepUp(Retention retention) throws IOException {
+    if (log.followsLeader()) {
+      informedUs = MachineLoop.nowUs();
+    }
     Duration keep = keep();
     archive.keepUp(wall, keep, retention.due(keep));
     retention.save();
@@ -178,9 +173,9 @@ public final class ViewingDesk implements AutoCloseable {
 
   private Response answer(Request request) throws InterruptedException {
     ViewingQuery query = ViewingQuery.of(request);
-    Optional<String> failure = deletes.refresh();
-    if (failure.isPresent()) {
-      throw new HttpError(503, failure.get());
+    ErasuresClient.awaitRead(log);
+    if (Erasures.in(log).summary().awaitsImport()) {
+      throw new HttpError(503, Causes.describe(FormatGate.closedTo("a list of viewings")));
     }
     return Response.stream("application/jsonl", out -> apart(() -> archive.find(query, out)))
         .whenDone(queries.take());
@@ -197,27 +192,6 @@ public final class ViewingDesk implements AutoCloseable {
       readers.invokeAny(List.of(task), QUERY_S, TimeUnit.SECONDS);
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       throw new IOException("the records cannot be read", e);
-    }
-  }
-
-  /** For a restore, since the stores may have lost theirs. */
-  private Response tellDeletes(Request request) throws IOException {
-    return Response.json(
-        DeletesFeed.News.page(
-            "",
-            new TreeSet<>(archive.deleted().keys()),
-            request.query("after").orElse(""),
-            wall.millis()));
-  }
-
-  private void askStores() {
-    Optional<String> failure = deletes.refresh();
-    if (failure.isEmpty()) {
-      informedUs = MachineLoop.nowUs();
-      warned = false;
-    } else if (!warned && MachineLoop.nowUs() - informedUs > QUIET_US) {
-      LOG.warn("deletes do not reach this site's viewing records: {}", failure.get());
-      warned = true;
     }
   }
 
@@ -240,15 +214,6 @@ public final class ViewingDesk implements AutoCloseable {
       node.parts().works(PART);
     } catch (IOException | UncheckedIOException e) {
       node.parts().fails(PART, Causes.describe(e));
-    }
-  }
-
-  /** With a disk that cannot be read, it is what the site has learned since its start. */
-  private DeletedViewers everDeleted() {
-    try {
-      return archive.deleted();
-    } catch (IOException e) {
-      return deletes.known();
     }
   }
 }

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.ErasureChange.BanViewers;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.http.Json;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Experience;
@@ -17,8 +21,6 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
-import com.lumendome.traces.DeletedViewers;
-import com.lumendome.traces.wire.Entry.Tombstone;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.ByteArrayOutputStream;
@@ -56,7 +58,7 @@ class ViewingsTest {
   private long nowUs;
   private String title = "Encore";
   private final Viewings site = new Viewings("s1", _ -> title, this::now, () -> nowUs, registry);
-  private DeletedViewers deleted = DeletedViewers.NONE;
+  private MemoryLog log = new MemoryLog();
 
   @Test
   void aViewingThatComesFromAnotherSiteIsRecordedWholeAndCountedFromWhereThatSiteStopped() {
@@ -219,17 +221,15 @@ class ViewingsTest {
     watch(archive, "cy");
     assertThat(find(archive, "b\"o\nb")).hasLineCount(1);
 
-    deleted =
-        DeletedViewers.of(
-            List.of(
-                new Tombstone(Tombstone.EVERY_SHOW, "ann"),
-                new Tombstone(SHOW, "zoë"),
-                new Tombstone(new Digest(9, 9, 9, 9), "cy")));
+    delete(Ban.of("ann", Digest.ZERO), Ban.of("zoë", SHOW), Ban.of("cy", new Digest(9, 9, 9, 9)));
     assertThat(archive.isErasing()).isTrue();
     assertThat(find(archive, "")).hasLineCount(2);
     watch(archive, "ann");
     assertThat(archive.isErasing()).isFalse();
-    deleted = DeletedViewers.NONE;
+    watch(archive(1 << 20), "zoë");
+    // As a site of release 0.6.1 knew it, before the log has taken its deletes over.
+    log = new MemoryLog();
+    Files.writeString(folder.resolve("viewings/erased"), Ban.of("zoë", SHOW).key());
     watch(archive(1 << 20), "zoë");
 
     assertThat(onDisk()).hasLineCount(2).contains("\"cy\"").doesNotContain("ann", "zoë");
@@ -259,7 +259,7 @@ class ViewingsTest {
     archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).contains("ann");
 
-    deleted = DeletedViewers.of(List.of(new Tombstone(Tombstone.EVERY_SHOW, "ann")));
+    delete(Ban.of("ann", Digest.ZERO));
     archive.keepUp(agreed(now()), ViewingArchive.MAX_AGE, _ -> true);
     assertThat(onDisk()).doesNotContain("ann");
   }
@@ -578,7 +578,7 @@ class ViewingsTest {
   /** That of a new process, with the same disk. */
   private ViewingArchive restarted() {
     Viewings none = new Viewings("s1", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
-    return new ViewingArchive(none, folder.resolve("viewings"), 1 << 20, () -> deleted);
+    return new ViewingArchive(none, folder.resolve("viewings"), 1 << 20, () -> Erasures.in(log));
   }
 
   private static AgreedClock agreed(Instant now) {
@@ -595,7 +595,7 @@ class ViewingsTest {
   }
 
   private ViewingArchive archive(long maxBytes) {
-    return new ViewingArchive(site, folder.resolve("viewings"), maxBytes, () -> deleted);
+    return new ViewingArchive(site, folder.resolve("viewings"), maxBytes, () -> Erasures.in(log));
   }
 
   private void watch(ViewingArchive archive, String viewer) throws IOException {
@@ -644,5 +644,9 @@ class ViewingsTest {
   /** At 40 dB. */
   private static Experience experience(int playedMs, int stalls, int stalledMs) {
     return new Experience(300, playedMs, stalls, stalledMs, 0, playedMs, playedMs * 4_000L);
+  }
+
+  private void delete(Ban... bans) {
+    BanViewers.inBatches(List.of(bans), false).forEach(it -> it.proposeTo(log).join().orThrow());
   }
 }

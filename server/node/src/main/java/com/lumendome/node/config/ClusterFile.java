@@ -194,6 +194,11 @@ public record ClusterFile(
     return ids(traceGroups);
   }
 
+  /** The trace groups that take chunks. A sealed one is only read, and erased. */
+  public List<List<String>> openTraceIds() {
+    return ids(traceGroups.stream().filter(group -> !group.getFirst().sealed()).toList());
+  }
+
   /** For an origin, the shows that it serves. For any other node, the folder that it owns. */
   public Path dataFolder(String id) {
     Member member = member(id);

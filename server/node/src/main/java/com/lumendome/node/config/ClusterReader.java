@@ -192,11 +192,21 @@ final class ClusterReader {
   private List<List<Member>> groups(List<YamlValue> entries, Role role) {
     List<List<Member>> groups = new ArrayList<>();
     for (YamlValue entry : entries) {
-      List<Member> group = members(entry.only("members").items("members"), role);
+      List<Member> group =
+          members(
+              (role == Role.TRACES ? entry.only("members", "sealed") : entry.only("members"))
+                  .items("members"),
+              role);
       if (group.size() != GROUP_SIZE) {
         throw entry.error("a group has " + GROUP_SIZE + " members, not " + group.size());
       }
-      groups.add(group);
+      boolean sealed = entry.find("sealed").map(YamlValue::flag).orElse(false);
+      groups.add(sealed ? group.stream().map(Member::asSealed).toList() : group);
+    }
+    if (role == Role.TRACES && groups.stream().allMatch(group -> group.getFirst().sealed())) {
+      throw entries
+          .getLast()
+          .error("one trace group must stay open for uploads, so add another first");
     }
     return List.copyOf(groups);
   }

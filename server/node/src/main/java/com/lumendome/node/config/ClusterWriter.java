@@ -128,7 +128,15 @@ final class ClusterWriter {
   }
 
   private List<Map<String, Object>> groups(List<List<Member>> groups) {
-    return groups.stream().map(group -> Map.<String, Object>of("members", members(group))).toList();
+    return groups.stream().map(this::group).toList();
+  }
+
+  private Map<String, Object> group(List<Member> members) {
+    Map<String, Object> entry = new LinkedHashMap<>(Map.of("members", members(members)));
+    if (members.stream().anyMatch(Member::sealed)) {
+      entry.put("sealed", true);
+    }
+    return entry;
   }
 
   private List<Map<String, Object>> members(List<Member> members) {

@@ -34,7 +34,24 @@ public record MapChanges(ClusterFile before, ClusterFile after) {
     if (!before.traceIds().equals(after.traceIds())) {
       lines.add("trace_groups: " + before.traceIds() + " -> " + after.traceIds());
     }
+    if (!sealed(before).equals(sealed(after))) {
+      lines.add("sealed trace stores: " + sealed(before) + " -> " + sealed(after));
+    }
     return lines;
+  }
+
+  private static List<String> sealed(ClusterFile cluster) {
+    return cluster.members().stream().filter(Member::sealed).map(Member::id).toList();
+  }
+
+  /** The trace groups that leave while they take uploads. One that keeps two stores stays. */
+  public List<List<String>> removedUnsealed() {
+    return before.openTraceIds().stream()
+        .filter(
+            old ->
+                after.traceIds().stream()
+                    .noneMatch(group -> group.stream().filter(old::contains).count() >= 2))
+        .toList();
   }
 
   public List<Member> removed() {

@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param listen what it binds, which differs from {@code address} behind a NAT or a relay
  * @param data its folder, if not the one that {@link ClusterFile#dataFolder} picks
  * @param linkMbps an origin's wire rate, before the byte scale; infinite if it is not stated
+ * @param sealed whether it is a trace store whose group takes no more chunks
  */
 public record Member(
-    String id, Role role, Address address, Address listen, @Nullable Path data, double linkMbps) {
+    String id,
+    Role role,
+    Address address,
+    Address listen,
+    @Nullable Path data,
+    double linkMbps,
+    boolean sealed) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Member {
@@ -22,7 +29,7 @@ public record Member(
   }
 
   public Member(String id, Role role, Address address, Address listen, @Nullable Path data) {
-    this(id, role, address, listen, data, Double.POSITIVE_INFINITY);
+    this(id, role, address, listen, data, Double.POSITIVE_INFINITY, false);
   }
 
   public Member(String id, Role role, Address address) {
@@ -30,7 +37,11 @@ public record Member(
   }
 
   public Member withLinkMbps(double mbps) {
-    return new Member(id, role, address, listen, data, mbps);
+    return new Member(id, role, address, listen, data, mbps, sealed);
+  }
+
+  public Member asSealed() {
+    return new Member(id, role, address, listen, data, linkMbps, true);
   }
 
   /** Ids name files and appear in certificates and logs, so they are plain. */

@@ -94,12 +94,25 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           : edited.registrarGroups();
     }
 
-    /** Origins and registrars have nothing that rests on them. */
+    /** A trace store keeps its two peers until it restarts. All else changes at once. */
     private List<List<Member>> traceGroups() {
-      Role role = running.member(id).role();
-      return role == Role.ORIGIN || role == Role.REGISTRAR
-          ? edited.traceGroups()
-          : groups("trace_groups", ClusterFile::traceGroups, ClusterFile::traceIds);
+      Function<ClusterFile, List<Member>> own =
+          file ->
+              file.traceGroups().stream()
+                  .filter(group -> group.stream().anyMatch(it -> it.id().equals(id)))
+                  .findAny()
+                  .orElse(List.of());
+      keep(
+          "trace_groups",
+          own.andThen(group -> group.stream().map(Member::id).collect(Collectors.toSet())));
+      return edited.traceGroups().stream()
+          .map(
+              group ->
+                  waiting.contains("trace_groups") && group.equals(own.apply(edited))
+                      ? own.apply(running)
+                      : group)
+          .map(group -> group.stream().map(old -> member(moved(old).orElse(old))).toList())
+          .toList();
     }
 
     private List<List<Member>> groups(
@@ -122,7 +135,13 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
       }
       Member old = running.member(id);
       return new Member(
-          id, old.role(), member.address(), old.listen(), old.data(), member.linkMbps());
+          id,
+          old.role(),
+          member.address(),
+          old.listen(),
+          old.data(),
+          member.linkMbps(),
+          member.sealed());
     }
 
     private SiteSpec own(SiteSpec site) {

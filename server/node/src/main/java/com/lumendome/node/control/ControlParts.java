@@ -2,6 +2,7 @@ package com.lumendome.node.control;
 
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.history.MemberDisks;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.map.MapState;
 import com.lumendome.node.placement.PlacementState;
 import com.lumendome.node.showings.Showings;
@@ -19,6 +20,7 @@ public final class ControlParts {
         Showings.KIND,
         PlacementState.KIND,
         MapState.KIND,
+        Erasures.KIND,
         LostChanges.KIND,
         MemberDisks.KIND);
   }

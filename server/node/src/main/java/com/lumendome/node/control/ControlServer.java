@@ -59,7 +59,9 @@ public final class ControlServer extends ThreadHost {
     this.node = node;
   }
 
-  /** For an origin or a site, once, before {@link Node#start}. The node closes it. */
+  /**
+   * For an origin, a site or a trace store, once, before {@link Node#start}. The node closes it.
+   */
   public static ControlLog follow(Node node) {
     LogFile file = open(node, "");
     ControlServer host = node.own(new ControlServer(node));
@@ -89,10 +91,10 @@ public final class ControlServer extends ThreadHost {
             new LogMember(node.id(), host, file, file.load(), ControlParts.all()), file::probe));
   }
 
-  /** An edge claims its folder first. */
+  /** An edge or a trace store claims its folder first. */
   private static Path folderOf(Node node) {
     Member self = node.membership().self();
-    return self.role() == Role.EDGE
+    return self.role() == Role.EDGE || self.role() == Role.TRACES
         ? node.dataFolder().resolve("control")
         : folderOf(node.cluster(), self);
   }
@@ -101,13 +103,13 @@ public final class ControlServer extends ThreadHost {
   private static Path folderOf(ClusterFile cluster, Member self) {
     Path usual = cluster.settings().data().resolve(self.id());
     return switch (self.role()) {
-      case EDGE -> cluster.dataFolder(self.id()).resolve("control");
+      case EDGE, TRACES -> cluster.dataFolder(self.id()).resolve("control");
       // Earlier releases let a registrar name another node's folder.
       case REGISTRAR ->
           self.data() == null
               ? usual.resolve("control")
               : self.data().resolve(self.id() + "-control");
-      case ORIGIN, TRACES -> usual.resolve("control");
+      case ORIGIN -> usual.resolve("control");
     };
   }
 

@@ -46,7 +46,7 @@ public final class KeyMaker {
       maker.create();
     }
     FirstRegistrars.checkBeforeIssuing(cluster);
-    NotedTraceGroups.checkBeforeIssuing(cluster);
+
     // Only where the authority's key is, or each machine would make credentials of its own.
     if (Files.exists(maker.keys.folder().resolve(Keys.AUTHORITY_KEY))) {
       maker.completeFromSecrets();

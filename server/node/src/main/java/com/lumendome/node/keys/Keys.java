@@ -45,7 +45,7 @@ public record Keys(Path folder) {
   static final String FIRST_REGISTRARS = "public/first-registrars";
   static final String FIRST_REGISTRARS_CHANGE = "public/first-registrars-change";
   static final String KEPT_REGISTRARS_CHANGE = "origin/first-registrars-change";
-  static final String TRACE_GROUPS = "public/trace-groups";
+
   static final String TICKET_SIGNING_KEYS = "origin/ticket-signing.json";
   static final String RETIRED_TICKET_KEYS = "origin/retired-ticket-keys.json";
 
@@ -93,9 +93,7 @@ public record Keys(Path folder) {
     if (member.role() == Role.REGISTRAR) {
       files.add(folder.resolve(FIRST_REGISTRARS_CHANGE));
     }
-    if (member.role() == Role.TRACES) {
-      files.add(folder.resolve(TRACE_GROUPS));
-    }
+
     files.add(identityFile(member.id()));
     files.add(viewerIdentityFile(member.id()));
     if (member.role() == Role.ORIGIN) {

@@ -34,6 +34,7 @@ import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.control.ControlView;
 import com.lumendome.node.fleet.Refuge;
 import com.lumendome.node.fleet.SiteLoad;
 import com.lumendome.protocol.Ability;
@@ -133,8 +134,9 @@ public final class Site implements PeerMachine {
     seats = new SeatKeeper(config.id(), config.incarnation(), config.seats(), ports.peers(), nowUs);
     int withReserve = (int) (config.capacity() * (1 + SiteSpec.FAILOVER_RESERVE));
     relay = new TraceRelay(config.traceGroups(), ports.peers(), withReserve);
-    traces = new TraceDesk(relay);
+
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
+
     watch = new NeighborWatch(ports.peers(), nowUs);
     siblings = new SiblingLoads(ports.peers(), watch);
     siteLists = new SiteLists(config.id(), config.neighbors(), watch);
@@ -143,13 +145,15 @@ public final class Site implements PeerMachine {
     admission.resize(share);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
+    standbys = new Standbys(config.id(), Standbys.limitFor(config.capacity()), this::room, paces);
+    traces = new TraceDesk(relay, this::askToRedial);
     base = new BaseSchedule(budget, viewer -> watch.anyInTrouble(watch.lateSitesOf(viewer)));
     List<Allocator> allocators = ports.allocator().shards(ports.runner().width());
     shards = new Shards(allocators.stream().map(this::newShard).toList(), ports.runner());
     clearing =
         new Clearing(
             budget, ports.allocator(), capacity, base, shards, ports.library().peerShare());
-    standbys = new Standbys(config.id(), Standbys.limitFor(config.capacity()), this::room, paces);
+
     long grantsFromUs = nowUs + config.seats().leaseUs();
     SteeringView view =
         new SteeringView(
@@ -175,6 +179,15 @@ public final class Site implements PeerMachine {
             paces);
   }
 
+  private void askToRedial(Session session) {
+    String cause = "upload on a new connection";
+    if (session.hello.can(Ability.STANDBY)) {
+      standbys.dismiss(session, Reason.IDLE, cause);
+    } else {
+      roster.dismiss(session, Goodbye.of(Reason.IDLE, cause));
+    }
+  }
+
   private Shard newShard(Allocator allocator) {
     Session.Shared shared =
         new Session.Shared(
@@ -191,6 +204,7 @@ public final class Site implements PeerMachine {
   public Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs) {
     ViewerPath path = new ViewerPath(config.usualShow(), nowUs);
     Session session = new Session(viewer, show, hello, link, shards.of(viewer).shared, path, nowUs);
+    session.uploadFrom(relay.generation(session.tracedShow(), viewer));
     paces.greet(session);
     if (!hello.can(Ability.STANDBY)) {
       arrivals.start(session, draining, nowUs);
@@ -280,6 +294,16 @@ public final class Site implements PeerMachine {
   public void undrain() {
     draining = false;
     roster.sessions().forEach(Session::letStay);
+  }
+
+  /** Takes deletes of traces from this copy of the control log. */
+  public void followErasures(ControlView log) {
+    relay.follow(log);
+  }
+
+  /** Replaces the groups of trace stores that take uploads. */
+  public void traceGroups(List<List<String>> open) {
+    relay.useGroups(open);
   }
 
   /** Replaces the neighbors' addresses, by site id. */

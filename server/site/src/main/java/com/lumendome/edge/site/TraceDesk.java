@@ -10,28 +10,39 @@ import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.wire.Entry;
+import java.util.function.Consumer;
 
 /** Passes viewers' trace chunks to the trace stores, and the stores' crowd maps to viewers. */
 final class TraceDesk {
   private static final long MAPS_EVERY_US = 250_000;
 
   private final TraceRelay relay;
+  private final Consumer<Session> redial;
 
-  TraceDesk(TraceRelay relay) {
+  /** {@code redial} closes a connection so that its player opens another. */
+  TraceDesk(TraceRelay relay, Consumer<Session> redial) {
     this.relay = relay;
+    this.redial = redial;
   }
 
   void upload(Session session, UploadAllowance allowance, byte[] chunk, long nowUs) {
     session.uploads();
     Digest key = Digest.of(chunk);
+    int generation = relay.generation(session.tracedShow(), session.viewer);
+    if (!session.mayUploadIn(generation)) {
+      answer(session, new Receipt(key, Outcome.RETRY));
+      if (session.cannotPassFence()) {
+        redial.accept(session);
+      }
+      return;
+    }
     if (!allowance.start(chunk.length, nowUs)) {
       answer(session, new Receipt(key, Outcome.RETRY));
       return;
     }
     relay.upload(
-        session.show,
-        session.viewer,
-        chunk,
+        new Entry.Chunk(session.tracedShow(), session.viewer, chunk, generation),
         result -> {
           allowance.finish(result == UploadResult.SAVED ? chunk.length : 0);
           answer(session, new Receipt(key, outcome(result)));
@@ -49,7 +60,7 @@ final class TraceDesk {
     int first = stream.session.clock.segment(nowUs);
     for (int segment = first; segment < Math.min(first + sent.length, stream.segments); segment++) {
       if (sent[segment % sent.length] != segment) {
-        byte[] map = relay.crowdMap(stream.session.show, segment, nowUs);
+        byte[] map = relay.crowdMap(stream.session.tracedShow(), segment, nowUs);
         if (map != null) {
           sent[segment % sent.length] = segment;
           stream.session.outbox.addNotice(new CrowdMap(segment, map));

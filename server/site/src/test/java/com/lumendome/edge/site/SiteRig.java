@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.edge.site.SiteLog.Granted;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
@@ -8,6 +9,7 @@ import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.TileSource;
+import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -29,6 +31,7 @@ import com.lumendome.seats.Registrar;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
 import java.nio.ByteBuffer;
@@ -39,6 +42,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
@@ -90,6 +94,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   boolean storesUp = true;
   boolean hasShow = true;
   int uploadsHeard;
+  Entry.Chunk lastUpload;
+
+  /** The show that viewers' tickets were sold for, if they play its twin. */
+  Optional<Digest> sold = Optional.empty();
+
   int playingCalls;
   int standingCalls;
   long nowUs = 2_000_000;
@@ -194,6 +203,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     }
 
     @Override
+    public Optional<Digest> sold() {
+      return sold;
+    }
+
+    @Override
     public boolean writable() {
       return reading;
     }
@@ -233,8 +247,9 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
               } else if (to.startsWith("s")) {
                 toNeighbors.add(message);
               } else if (to.startsWith("t")
-                  && TraceCodec.decode(message) instanceof TraceMessage.Upload) {
+                  && TraceCodec.decode(message) instanceof TraceMessage.Upload(Entry.Chunk chunk)) {
                 uploadsHeard++;
+                lastUpload = chunk;
                 uploads.add(Digest.of(message));
               }
             },

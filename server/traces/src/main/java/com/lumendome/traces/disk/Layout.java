@@ -20,6 +20,7 @@ import java.util.Arrays;
  * 'o'                                              the lineage that the group's disks share u64
  * 'd'                                              this disk's id u64
  * 'p'                                              how many deletes are purged u32
+ * 'b'                                              the bans that BanSweep has looked for, a hash u64
  * 'h' stream u64                                   the stream's last number u64
  * 't'                                              measured ms | wall ms | (boot | uptime ms) ..., each i64
  * 'm' measured ms i64                              each stream's last position at that time
@@ -66,6 +67,7 @@ public final class Layout {
 
   static final byte[] LAST_SLOT_KEY = {'i'};
   static final byte[] LOOSE_DELETE_KEY = {'k'};
+  static final byte[] SWEPT_BANS_KEY = {'b'};
   static final byte[] TIME_KEY = {'t'};
   static final byte[] COMMIT_LINKS = {'u'};
 

@@ -6,7 +6,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Deletes;
-import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.LeftOutOfMaps;
 import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.disk.Storage.Change;
@@ -98,7 +97,8 @@ public final class Ledger {
           return true;
         });
     deletes = new Deletes();
-    tombstones(0, Integer.MAX_VALUE).forEach(entry -> deletes.learn((Tombstone) entry));
+    storage.forEach(
+        Layout.TOMBSTONES, (key, value) -> deletes.learn((Tombstone) Layout.entry(key, value)));
     lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
     byte[] purged = storage.get(Layout.PURGED_KEY);
     purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
@@ -172,7 +172,7 @@ public final class Ledger {
   }
 
   /** Keeps those of the chunks that are new here out of crowd maps. They must be added next. */
-  public void leaveOutNext(List<Entry> chunks) {
+  public void leaveOutNext(List<? extends Entry> chunks) {
     long added =
         chunks.stream().filter(chunk -> lastingPosition(chunk, Layout.key(chunk)) == null).count();
     if (added > 0) {
@@ -301,18 +301,6 @@ public final class Ledger {
     return held.shows();
   }
 
-  /** A part of the list of tombstones, which has the same order on every store. */
-  public List<Entry> tombstones(int skip, int count) {
-    List<Entry> part = new ArrayList<>();
-    int[] seen = {0};
-    storage.scan(
-        Layout.TOMBSTONES,
-        Layout.TOMBSTONES,
-        (key, value) ->
-            seen[0]++ < skip || (part.size() < count && part.add(Layout.entry(key, value))));
-    return part;
-  }
-
   /** Ask each time: a failed write replaces them. */
   public Deletes deletes() {
     return deletes;
@@ -324,10 +312,6 @@ public final class Ledger {
    */
   public long lastOwnTombstone() {
     return lastOwnTombstone;
-  }
-
-  public KnownGroups knownGroups() {
-    return deletes.knownGroups();
   }
 
   /** The group in which this disk last voted, if it says. */
@@ -438,7 +422,7 @@ public final class Ledger {
     return deletes.expiries().eraserOf(position.stream(), position.number());
   }
 
-  private void writeLong(byte[] key, long value) {
+  void writeLong(byte[] key, long value) {
     apply(List.of(Change.setLong(key, value)));
   }
 

@@ -1,5 +1,9 @@
 package com.lumendome.traces.disk;
 
+import com.lumendome.node.files.RestartWitness;
+import com.lumendome.node.files.RestartWitness.Mark;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,15 +12,32 @@ import org.jspecify.annotations.Nullable;
  * mark in place of a later one.
  */
 public interface ProgressWitness {
-  /**
-   * A state of a ledger.
-   *
-   * @param fingerprint of its tombstones and its group
-   */
-  record Mark(long fingerprint, long entries) {}
 
-  /** The last mark, if it is still known. */
+  /** The last mark, of its tombstones' fingerprint and its entries, if it is still known. */
   @Nullable Mark recall();
 
   void keep(@Nullable Mark mark);
+
+  /** Keeps the marks in the machine's memory. */
+  static ProgressWitness of(RestartWitness machine) {
+    return new ProgressWitness() {
+      @Override
+      public @Nullable Mark recall() {
+        return machine.recall().orElse(null);
+      }
+
+      @Override
+      public void keep(@Nullable Mark mark) {
+        try {
+          if (mark == null) {
+            machine.forget();
+          } else {
+            machine.keep(mark);
+          }
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+    };
+  }
 }

@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.ErasureSummary;
+import com.lumendome.node.erasures.ShowEras;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.node.files.Folders;
 import com.lumendome.node.http.Json;
-import com.lumendome.traces.ShowHistory;
-import com.lumendome.traces.wire.DeleteIntent;
+import com.lumendome.traces.upgrade.OldDeletes;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,10 +21,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -33,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * backup.json     the {@link Summary}
- * deletes         entries: viewers' tombstones, and the records of shows' deletes
+ * deletes         entries: a {@link DeleteList}
  * chunks-1 ...    entries: the chunks
  * SHA256SUMS      of all those, as sha256sum writes it
  * </pre>
@@ -41,7 +44,9 @@ import org.jspecify.annotations.Nullable;
  * The sums are written last, when all else is on disk, so a backup that was cut short has none.
  */
 public final class Backup {
-  private static final int FORMAT = 1;
+  /** Format 1, up to release 0.6.1, names no cluster and no eras. */
+  private static final int FORMAT = 2;
+
   private static final String SUMMARY = "backup.json";
   private static final String DELETES = "deletes";
   private static final String SUMS = "SHA256SUMS";
@@ -58,9 +63,10 @@ public final class Backup {
    * What a backup holds.
    *
    * @param began it has every chunk that was saved, and every delete that succeeded, before this
-   * @param intents the stores' {@link DeleteIntent}s; null up to version 0.4.0
+   * @param intents in format 1, the times of shows' deletes; null up to version 0.4.0
    * @param authority tells clusters apart: the digest of their {@code ca.pem}; null up to 0.4.0
-   * @param heads those of the groups when it began; null up to 0.6.0
+   * @param cluster its id; null if the control log did not yet hold the deletes
+   * @param eras by id, those of the shows that have more than the cluster's first
    * @param leftOutParts those whose chunks crowd maps had left out; null up to 0.6.0
    */
   public record Summary(
@@ -71,7 +77,8 @@ public final class Backup {
       int parts,
       @Nullable List<String> intents,
       @Nullable String authority,
-      @Nullable List<GroupHeads> heads,
+      @Nullable String cluster,
+      @Nullable Map<String, Set<String>> eras,
       @Nullable List<Integer> leftOutParts) {}
 
   private final Path folder;
@@ -91,12 +98,12 @@ public final class Backup {
       sums.put(sum.group(2), Digest.parse(sum.group(1)));
     }
     summary = Json.read(checked(SUMMARY), Summary.class);
-    if (summary.format != FORMAT) {
+    if (summary.format < 1 || summary.format > FORMAT) {
       throw new BadInputException(
           folder
               + " is a backup in format "
               + summary.format
-              + ", and this version reads only format "
+              + ", and this version reads only formats 1 to "
               + FORMAT);
     }
     if (summary.began == null || summary.parts != sums.size() - 2) {
@@ -111,7 +118,8 @@ public final class Backup {
     for (int part = 1; part <= backup.summary.parts; part++) {
       chunks += backup.chunks(part).size();
     }
-    if (chunks != backup.summary.chunks || backup.deletes().size() != backup.summary.deletes) {
+    if (chunks != backup.summary.chunks
+        || Entry.readAll(backup.checked(DELETES)).size() != backup.summary.deletes) {
       throw backup.notWhole("its files do not hold what " + SUMMARY + " says");
     }
     return backup;
@@ -122,30 +130,25 @@ public final class Backup {
       throws IOException {
     Folders.makePrivate(Folders.createEmpty(folder));
     // Before the stores are read, or a show's delete could be here together with its chunks.
-    Set<Entry> logged = client.log().finished();
-    List<GroupHeads> heads = client.heads();
+    DeleteList logged = client.log().read();
+    ErasureSummary erasures = client.erasures().summary();
+    erasures.shows().forEach((show, eras) -> logged.addErased(show, eras.erased()));
     MergedRead read = client.readAllMarked();
-    Set<Entry> news = DeleteLog.portable(read.deletes());
-    news.addAll(ShowHistory.in(read.deletes().all()));
-    news.removeAll(logged);
-    news.removeAll(client.log().showHistory());
-    client.log().addOrWarn(news);
-    return write(read, logged, client.authority(), heads, now, folder, progress);
+    client.log().addOrWarn(logged.addHeld(read.deletes()).entries());
+    return write(read, logged, erasures, client.authority(), now, folder, progress);
   }
 
   /** The folder is empty. {@code progress} is told how many chunks are written. */
   public static Summary write(
       MergedRead read,
-      Set<Entry> moreDeletes,
-      @Nullable String authority,
-      List<GroupHeads> heads,
+      DeleteList known,
+      ErasureSummary erasures,
+      String authority,
       Instant began,
       Path folder,
       LongConsumer progress)
       throws IOException {
-
-    Set<Entry> deletes = DeleteLog.portable(read.deletes());
-    deletes.addAll(moreDeletes);
+    Set<Entry> deletes = known.entries();
     StringBuilder sums = new StringBuilder(save(folder, DELETES, Entry.encodeAll(deletes)));
     ByteArrayOutputStream inMaps = new ByteArrayOutputStream();
     ByteArrayOutputStream leftOut = new ByteArrayOutputStream();
@@ -174,15 +177,21 @@ public final class Backup {
         progress.accept(chunks);
       }
     }
-    List<String> intents =
-        read.deletes().all().stream()
-            .filter(note -> DeleteIntent.in(note).isPresent())
-            .map(Entry::viewer)
-            .sorted()
-            .toList();
+    Map<String, Set<String>> eras = new TreeMap<>();
+    erasures.shows().forEach((show, its) -> eras.put(show, its.held()));
+    String cluster = erasures.awaitsImport() ? null : erasures.cluster();
     Summary summary =
         new Summary(
-            FORMAT, began, chunks, deletes.size(), parts, intents, authority, heads, leftOutParts);
+            FORMAT,
+            began,
+            chunks,
+            deletes.size(),
+            parts,
+            List.of(),
+            authority,
+            cluster,
+            eras,
+            leftOutParts);
     sums.append(save(folder, SUMMARY, Json.write(summary)));
     save(folder, SUMS, sums.toString().getBytes(UTF_8));
     AtomicFiles.sync(AtomicFiles.folderOf(folder));
@@ -193,12 +202,25 @@ public final class Backup {
     return summary;
   }
 
-  Set<Entry> deletes() throws IOException {
+  DeleteList deletes() throws IOException {
     List<Entry> entries = Entry.readAll(checked(DELETES));
-    if (!entries.stream().allMatch(DeleteLog::isPortable)) {
+    if (entries.stream().anyMatch(Entry.Chunk.class::isInstance)) {
       throw notWhole(DELETES + " holds something else");
     }
-    return new HashSet<>(entries);
+    List<String> times = Objects.requireNonNullElse(summary.intents, List.of());
+    return new DeleteList()
+        .add(entries)
+        .add(times.stream().map(it -> new Entry.Tombstone(BanNote.NO_SHOW, it)).toList());
+  }
+
+  /** Those that a show's chunks here are from. {@code listed} is what {@link #deletes} returned. */
+  Set<String> erasOf(String show, DeleteList listed) {
+    if (summary.cluster == null || summary.eras == null) {
+      return Set.of(
+          OldDeletes.eraAfter(
+              listed.erased(show), summary.intents == null ? summary.began : Instant.EPOCH));
+    }
+    return summary.eras.getOrDefault(show, ShowEras.first(summary.cluster).held());
   }
 
   boolean isLeftOut(int part) {

@@ -6,7 +6,6 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
@@ -57,14 +56,6 @@ record GroupAnswers(List<byte[]> bodies, List<Exception> failures) {
     return enough()
         ? List.of()
         : failures.stream().map(e -> String.valueOf(e.getMessage())).toList();
-  }
-
-  Optional<HttpError> refusal(int status) {
-    return failures.stream()
-        .filter(HttpError.class::isInstance)
-        .map(HttpError.class::cast)
-        .filter(e -> e.status() == status)
-        .findFirst();
   }
 
   private void take(Future<byte[]> done) {

@@ -1,17 +1,17 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.traces.DeleteHistory;
+import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.traces.Deletes;
-import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ShowDelete;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,7 @@ public final class MergedRead {
       List<String> stores,
       List<StoreCursor> cursors,
       Map<String, String> failures,
-      DeleteHistory history) {
+      Map<Digest, Integer> generations) {
     boolean isAt(StoreCursor.Row row) {
       return cursors.stream().anyMatch(cursor -> MergedRead.isAt(cursor, row));
     }
@@ -43,7 +42,6 @@ public final class MergedRead {
   private final List<StoreCursor> cursors = new ArrayList<>();
 
   private final Set<String> clashes = new TreeSet<>();
-  private final Set<List<String>> compared = new HashSet<>();
 
   /** They sort before all chunks, so a store that has missed a delete cannot undo it. */
   private final Deletes deletes = new Deletes();
@@ -63,7 +61,7 @@ public final class MergedRead {
           List.of(
               new StoreCursor(pages, unread, failures, patience),
               new StoreCursor(pages, unread, failures, patience));
-      groups.add(new GroupRead(stores, pair, failures, new DeleteHistory()));
+      groups.add(new GroupRead(stores, pair, failures, new HashMap<>()));
       cursors.addAll(pair);
     }
   }
@@ -73,9 +71,10 @@ public final class MergedRead {
     for (StoreCursor.Row row;
         (row = least()) != null && row.entry() instanceof Tombstone tombstone; ) {
       deletes.learn(tombstone);
+      ShowDelete whole = ShowDelete.in(tombstone).orElse(null);
       for (GroupRead group : groups) {
-        if (group.isAt(row)) {
-          group.history().learn(tombstone);
+        if (whole != null && group.isAt(row)) {
+          group.generations().merge(whole.show(), whole.generation(), Math::max);
         }
       }
       skip(row);
@@ -85,19 +84,10 @@ public final class MergedRead {
 
   /** Null at the end. */
   public @Nullable Chunk next() {
-    return nextUnless(deletes::hides);
-  }
-
-  /** Like {@link #next}, but with the chunks of viewers whose bans have no name yet. */
-  @Nullable Chunk nextHeld() {
-    return nextUnless(entry -> deletes.eraserOf(entry) != null);
-  }
-
-  private @Nullable Chunk nextUnless(Predicate<Entry> isHidden) {
     deletes();
     for (StoreCursor.Row row; (row = least()) != null; ) {
-      boolean hidden = isHidden.test(row.entry());
-      if (hidden || deletes.generation(row.entry().show()) > 0) {
+      boolean hidden = deletes.hides(row.entry());
+      if (hidden) {
         noteClashes(row);
       }
       if (!hidden) {
@@ -120,48 +110,32 @@ public final class MergedRead {
         .anyMatch(cursor -> isAt(cursor, row) && Objects.requireNonNull(cursor.peek()).leftOut());
   }
 
-  /** For each group of which fewer than two stores were read this far, why. */
+  /** Why chunks may be missing from what was read this far. */
   public List<String> gaps() {
-    List<List<String>> listed = groups.stream().map(GroupRead::stores).toList();
-    return Stream.of(unread(), unlisted(deletes.knownGroups().names(), listed), clashes)
-        .flatMap(Collection::stream)
-        .toList();
+    return Stream.concat(unread().stream(), clashes.stream()).toList();
   }
 
-  /**
-   * Call for a chunk that a delete hides or seems to precede, since a rebuild may lie between them.
-   */
+  /** An earlier release's delete may be from before a rebuild, and so not cover another group. */
   private void noteClashes(StoreCursor.Row row) {
-    for (GroupRead holder : groups) {
-      if (!holder.isAt(row) || !compared.add(holder.stores())) {
-        continue;
-      }
-      for (GroupRead other : groups) {
-        if (!holder.equals(other) && holder.history().clashesWith(other.history())) {
-          clashes.add(
-              DeleteHistory.advice(
-                  "the disks of %s and of %s"
-                      .formatted(
-                          KnownGroups.name(holder.stores()), KnownGroups.name(other.stores()))));
-        }
+    Digest show = row.entry().show();
+    int highest = deletes.generation(show);
+    for (GroupRead group : groups) {
+      if (highest < Erasures.FIRST_GENERATION
+          && group.generations().getOrDefault(show, 0) < highest
+          && group.isAt(row)) {
+        clashes.add(clash(group.stores(), show.toString()));
       }
     }
   }
 
-  /** What to say of each group that the stores know and the cluster file does not. */
-  static List<String> unlisted(Collection<String> known, List<List<String>> listed) {
-    List<String> names = listed.stream().map(KnownGroups::name).toList();
-    return known.stream()
-        .filter(group -> !names.contains(group))
-        .map(
-            group ->
-                ("the cluster file lacks the trace group %s. Use the newest file, or, if that group"
-                        + " is gone for good, see 'lumen traces forget'")
-                    .formatted(group))
-        .toList();
+  /** What to say of a group that lacks another's delete of a show. */
+  public static String clash(List<String> group, String show) {
+    return "%s holds chunks of show %s, and lacks a delete of it that another group had before the upgrade. If they are to go, run 'lumen traces delete' with --show %s"
+        .formatted(StoreGroups.name(group), show, show);
   }
 
-  private List<String> unread() {
+  /** For each group of which fewer than two stores were read this far, why. */
+  public List<String> unread() {
     return groups.stream()
         .filter(group -> group.cursors().stream().anyMatch(StoreCursor::ranOutOfStores))
         .map(

@@ -1,43 +1,41 @@
 package com.lumendome.traces.operator;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.map.KnownMap;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.ErasureChange.BanViewers;
+import com.lumendome.node.erasures.ErasureChange.RememberErased;
+import com.lumendome.node.erasures.ErasureChange.RestoreEras;
+import com.lumendome.node.erasures.ErasureSummary;
+import com.lumendome.node.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
-import com.lumendome.traces.operator.DeletedShows.Verdict;
-import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.TraceServer;
+import com.lumendome.traces.upgrade.OldDeletes;
 import com.lumendome.traces.wire.Entry;
-import com.lumendome.traces.wire.NamelessBan;
-import com.lumendome.traces.wire.RestoreNote;
-import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /**
  * Adds a backup to what running stores hold. It takes nothing from them but the traces of viewers
- * whom this machine or a site knows as deleted, and is safe to repeat. Deletes go first, so one
+ * whom the backup or this machine knows as deleted, and is safe to repeat. Deletes go first, so one
  * that is cut short has undone none.
  */
 public final class Restore {
@@ -46,9 +44,6 @@ public final class Restore {
 
   /** A request's body may have 1 MiB. */
   private static final int BATCH_BYTES = 900_000;
-
-  /** Each costs a store one seek for every show. */
-  private static final int BATCH_DELETES = 100;
 
   /** Three rounds of a group's stores. */
   private static final int ATTEMPTS = 9;
@@ -64,7 +59,6 @@ public final class Restore {
    * @param deletedShows those that are left out whole
    * @param erased chunks of deleted viewers that the stores held before
    * @param banned viewers whom only the backup knew as deleted, and whom the stores now refuse
-   * @param silentSites those that did not tell which deletes they know
    * @param doubts what only the operator can decide; none if the restore is whole
    */
   public record Outcome(
@@ -74,7 +68,6 @@ public final class Restore {
       Set<Digest> deletedShows,
       long erased,
       long banned,
-      List<String> silentSites,
       List<String> doubts) {}
 
   /** Whether a name that a backup knows as deleted is that viewer's here too. */
@@ -86,66 +79,58 @@ public final class Restore {
   /**
    * What the operator has decided.
    *
-   * @param despiteDelete shows to restore although the backup does not know all their deletes
+   * @param despiteDelete shows to restore although their traces were deleted
    * @param viewers if not given, they are the same in a backup that was made with these keys
-   * @param despiteSilentSites whether to go on although such a site may be alone in knowing a
-   *     delete
    */
-  public record Choices(
-      Set<Digest> despiteDelete, Optional<Viewers> viewers, boolean despiteSilentSites) {}
+  public record Choices(Set<Digest> despiteDelete, Optional<Viewers> viewers) {}
 
-  /** What the stores said at one moment, and what follows for the backup's shows. */
-  private record Known(Deletes stores, Map<Digest, Verdict> deletedShows) {}
+  /** What a restore does with a show. */
+  enum Verdict {
+    RESTORED,
+    /** Every era of it in the backup is erased. */
+    DELETED,
+    /** Some of it in the backup may have been deleted. */
+    DOUBTFUL,
+    /** The stores may hold an era that is known as erased, which only a delete can take out. */
+    BLOCKED;
 
-  private final TraceClient client;
-  private final StoreGroups groups;
-  private final Set<Digest> despiteDelete;
-  private final Optional<Viewers> viewers;
-  private final Set<Entry> backedUp;
-  private final List<GroupHeads> headsAtBackup;
-  private final SiteDeletes sites;
-  private final DeletedShows deletedShows;
-  private final List<String> doubts = new ArrayList<>();
-  private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
-  private volatile Known known;
-  private long banned;
-
-  private Restore(KnownMap map, TraceClient client, Backup backup, Choices choices)
-      throws IOException {
-    ClusterFile cluster = map.cluster();
-    despiteDelete = choices.despiteDelete();
-    boolean own = client.authority().equals(backup.summary().authority());
-    viewers = choices.viewers().or(() -> Optional.of(Viewers.SAME).filter(_ -> own));
-    this.client = client;
-    groups = new StoreGroups(cluster.traceIds());
-    backedUp = backup.deletes();
-    headsAtBackup = Objects.requireNonNullElse(backup.summary().heads(), List.of());
-    sites = SiteDeletes.ask(cluster);
-    deletedShows =
-        new DeletedShows(
-            backup.summary(),
-            backedUp,
-            Stream.concat(sites.viewers().ofShows().stream(), client.log().showHistory().stream()));
-    known = learn();
-    if (!choices.despiteSilentSites()) {
-      checkNoDeleteIsMissed(map);
+    static Verdict of(Set<String> backedUp, ShowEras here) {
+      Predicate<String> isErased =
+          era -> here.erased().contains(era) || OldDeletes.mayBeErased(era, here.erased());
+      if (here.held().stream().anyMatch(isErased)) {
+        return BLOCKED;
+      }
+      if (here.erased().containsAll(backedUp)) {
+        return DELETED;
+      }
+      return backedUp.stream().anyMatch(isErased) ? DOUBTFUL : RESTORED;
     }
   }
 
-  /** No site is needed while every group has all that it had at the backup. */
-  private void checkNoDeleteIsMissed(KnownMap map) throws IOException {
-    Optional<String> unasked =
-        sites.silent().isEmpty()
-            ? map.doubt().map(doubt -> doubt + ". Mend that")
-            : Optional.of(
-                "these sites, which would know them, did not answer: %s. Start them"
-                    .formatted(String.join(", ", sites.silent())));
-    if (unasked.isPresent()
-        && !client.heads().stream().allMatch(now -> headsAtBackup.stream().anyMatch(now::follow))) {
-      throw new IOException(
-          "nothing was restored. The stores may have lost deletes since the backup, and %s, or add --despite-silent-sites"
-              .formatted(unasked.get()));
-    }
+  /** The eras are read last, so no chunk of an erased one can be sent in a later generation. */
+  private record Known(Deletes stores, ErasureSummary log) {}
+
+  private final TraceClient client;
+  private final StoreGroups groups;
+  private final Backup backup;
+  private final Choices choices;
+  private final DeleteList backedUp;
+  private final Set<Digest> shows = new HashSet<>();
+  private final List<String> doubts = new ArrayList<>();
+  private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
+  private volatile Known known;
+  private long erased;
+  private long banned;
+
+  private Restore(ClusterFile cluster, TraceClient client, Backup backup, Choices choices)
+      throws IOException {
+    this.client = client;
+    this.backup = backup;
+    this.choices = choices;
+    groups = new StoreGroups(cluster.traceIds());
+    backedUp = backup.deletes();
+    client.beginDeleting();
+    known = learn();
   }
 
   /**
@@ -154,9 +139,8 @@ public final class Restore {
    * @param progress is told how many of the backup's chunks are done
    */
   public static Outcome run(
-      KnownMap map, Backup backup, Choices choices, Instant now, LongConsumer progress)
+      ClusterFile cluster, Backup backup, Choices choices, Instant now, LongConsumer progress)
       throws IOException {
-    ClusterFile cluster = map.cluster();
     boolean tooOld =
         cluster
             .settings()
@@ -164,54 +148,10 @@ public final class Restore {
             .filter(keep -> backup.summary().began().plus(keep).isBefore(now))
             .isPresent();
     try (TraceClient client = new TraceClient(cluster)) {
-      Restore restore = new Restore(map, client, backup, choices);
-      long erased = restore.sendDeletes() + restore.sendNamelessBans();
-      SiteDeletes sites = restore.sites;
-      if (tooOld) {
-        return new Outcome(
-            0,
-            0,
-            backup.summary().chunks(),
-            Set.of(),
-            erased,
-            restore.banned,
-            sites.silent(),
-            restore.doubts);
-      }
-      long done = 0;
-      long saved = 0;
-      Set<Digest> shows = new HashSet<>();
-      for (int part = 1; part <= backup.summary().parts(); part++) {
-        List<Entry.Chunk> chunks = backup.chunks(part);
-        for (Entry.Chunk chunk : chunks) {
-          if (!restore.known.stores.bans(chunk.show(), chunk.viewer()) && shows.add(chunk.show())) {
-            restore.checkNotBack(chunk);
-          }
-        }
-        erased += restore.repeatDeletes(chunks.stream());
-        saved +=
-            restore.sendChunks(
-                chunks,
-                backup.isLeftOut(part)
-                    ? TraceServer.RESTORE_LEFT_OUT_PATH
-                    : TraceServer.RESTORE_PATH);
-        done += chunks.size();
-        if (done > 0) {
-          progress.accept(done);
-        }
-      }
-      Map<Digest, Verdict> verdicts = restore.known.deletedShows;
-      shows.retainAll(verdicts.keySet());
-      for (Digest show : List.copyOf(shows)) {
-        if (verdicts.get(show) == Verdict.DOUBTFUL) {
-          shows.remove(show);
-          restore.doubts.add(
-              "show %s was left out. Its traces were deleted, but perhaps before the backup or in another cluster. To restore it, add --despite-delete %s"
-                  .formatted(show, show));
-        }
-      }
-      return new Outcome(
-          saved, done - saved, 0, shows, erased, restore.banned, sites.silent(), restore.doubts);
+      Restore restore = new Restore(cluster, client, backup, choices);
+      restore.commitDeletes();
+      long chunks = backup.summary().chunks();
+      return tooOld ? restore.outcome(0, chunks) : restore.outcome(restore.sendParts(progress), 0);
     } catch (UncheckedIOException e) {
       throw new IOException(
           "the restore is only partly done; run it again (" + e.getMessage() + ")", e);
@@ -221,193 +161,131 @@ public final class Restore {
   private Known learn() throws IOException {
     MergedRead read = client.readAll();
     Deletes stores = read.deletes();
-    if (!read.gaps().isEmpty()) {
-      throw new IOException(
-          "a restore needs the stores' deletes, but " + String.join("; ", read.gaps()));
-    }
-    Map<Digest, Verdict> verdicts = deletedShows.judge(stores);
-    verdicts.keySet().removeAll(despiteDelete);
-    return new Known(stores, verdicts);
+    TraceClient.checkAnswered(read.gaps());
+    return new Known(stores, client.erasures().summary());
   }
 
-  /** An earlier restore may not have heard of the show's delete, as when the sites were away. */
-  private void checkNotBack(Entry.Chunk first) throws IOException {
-    Digest show = first.show();
-    if (known.deletedShows.get(show) == Verdict.AFTER_THE_BACKUP && client.holds(first)) {
-      doubts.add(
-          "show %s was deleted after the backup, but the stores hold chunks of it from the backup. Run 'lumen traces delete' with --show %s"
-              .formatted(show, show));
-    }
-  }
-
-  /** From then on the stores themselves refuse a deleted viewer's chunks. Returns how many went. */
-  private long sendDeletes() throws IOException {
-    Set<Entry> logged = client.log().finished();
-
-    Set<Entry> missing = new HashSet<>(backedUp);
-    missing.addAll(logged);
-    missing.removeAll(DeleteLog.portable(known.stores));
-    Set<Entry> news = new HashSet<>(backedUp);
-    news.removeAll(logged);
-    noteShowDeletes(logged);
-    Set<Entry> withheld = withhold(news.stream().filter(missing::contains).toList());
+  /** From then on the stores themselves refuse a deleted viewer's chunks. */
+  private void commitDeletes() throws IOException {
+    DeleteList logged = client.log().read();
+    DeleteList all = new DeleteList().add(backedUp).add(logged);
+    Set<Ban> missing = new HashSet<>(all.bans());
+    missing.removeIf(known.stores::has);
+    Set<Ban> news = new HashSet<>(missing);
+    news.removeAll(logged.bans());
+    Set<Ban> withheld = new HashSet<>(areOurViewers(news) ? Set.of() : news);
     missing.removeAll(withheld);
-    news.removeAll(withheld);
-    long erased = 0;
-    for (Entry delete : List.copyOf(missing)) {
-      if (ShowDelete.recordedIn(delete).isEmpty()) {
-        long chunks = chunksUnder(delete);
-        if (chunks > 0 && news.remove(delete)) {
-          // In another cluster the name may have been somebody else's.
-          missing.remove(delete);
-          doubts.add(
-              "the backup knows '%s' as deleted, and the stores hold %d chunks under that name, which were kept. If it is the same viewer, run 'lumen traces delete'"
-                  .formatted(delete.viewer(), chunks));
-        } else {
-          erased += chunks;
-          banned += news.contains(delete) ? 1 : 0;
-        }
+    boolean ownCluster = known.log.cluster().equals(backup.summary().cluster());
+    TraceClient.chunksUnder(missing, client.readAll())
+        .forEach(
+            (viewer, chunks) -> {
+              Ban ban = Ban.of(viewer.viewer(), viewer.show());
+              if (ownCluster || !news.contains(ban)) {
+                erased += chunks;
+              } else {
+                // In another cluster the name may have been somebody else's.
+                withheld.add(ban);
+                doubts.add(
+                    "the backup knows '%s' as deleted, and the stores hold %d chunks under that name, which were kept. If it is the same viewer, run 'lumen traces delete'"
+                        .formatted(viewer.viewer(), chunks));
+              }
+            });
+    missing.removeAll(withheld);
+    banned = news.stream().filter(missing::contains).count();
+    client.log().addOrWarn(all.without(withheld));
+    BanViewers.inBatches(missing, false).forEach(client.erasures()::commit);
+    for (String show : all.shows()) {
+      if (!known.log.of(show).erased().containsAll(all.erased(show))) {
+        client.erasures().commit(new RememberErased(show, all.erased(show)));
       }
     }
-    client.log().addOrWarn(news);
-    deletedShows.remembered().stream()
-        .filter(note -> !known.stores.has(note))
-        .forEach(missing::add);
-    sendToEveryGroup(missing);
-    return erased;
+    known = learn();
   }
 
   /**
    * A ban is final, and erases viewing records, so it waits until it is known whose the name is.
    */
-  private Set<Entry> withhold(List<Entry> news) {
-    Set<Entry> withheld =
-        news.stream()
-            .filter(delete -> ShowDelete.recordedIn(delete).isEmpty())
-            .filter(delete -> !viewers.equals(Optional.of(Viewers.SAME)))
-            .filter(delete -> !sites.viewers().covers(delete.viewer(), delete.show().toString()))
-            .collect(Collectors.toSet());
-    if (viewers.isEmpty() && !withheld.isEmpty()) {
+  private boolean areOurViewers(Set<Ban> news) throws IOException {
+    boolean own =
+        known.log.cluster().equals(backup.summary().cluster())
+            || client.authority().equals(backup.summary().authority());
+    if (choices.viewers().isEmpty() && !own && !news.isEmpty()) {
       doubts.add(
           "the backup may be another cluster's, so %d of its deletes of viewers were not repeated here, such as that of '%s'. Run it again with --viewers same if the names are the same people's here, or else with --viewers other"
               .formatted(
-                  withheld.size(),
-                  withheld.stream().map(Entry::viewer).sorted().toList().getFirst()));
+                  news.size(), news.stream().map(backedUp::viewerOf).sorted().toList().getFirst()));
     }
-    return withheld;
+    return choices.viewers().map(Viewers.SAME::equals).orElse(own);
   }
 
-  /** The stores keep each question, so that a repeat asks it too until it is answered. */
-  private void noteShowDeletes(Set<Entry> logged) throws IOException {
-    Deletes stores = known.stores;
-    Set<Entry> knownHere = DeleteLog.portable(stores);
-    knownHere.addAll(logged);
-    Set<Entry> notes = new HashSet<>();
-    Set<Entry> history = new HashSet<>();
-    Set<Digest> doubted = new HashSet<>();
-    // Older copies of the disks have not carried out a delete, whatever this machine has logged.
-    boolean rolledBack =
-        client.heads().stream()
-            .anyMatch(now -> headsAtBackup.stream().anyMatch(now::areRolledBackFrom));
-    for (ShowDelete delete :
-        backedUp.stream().flatMap(it -> ShowDelete.recordedIn(it).stream()).toList()) {
-      Digest show = delete.show();
-      // What only the sites know, an earlier restore may have missed.
-      boolean news = !knownHere.contains(delete.record());
-      boolean unsettled =
-          stores.generation(show) < delete.generation()
-              && !stores.has(RestoreNote.DISMISSED.on(delete));
-      boolean open =
-          unsettled
-              && (stores.has(RestoreNote.DOUBTED.on(delete))
-                  || (rolledBack && client.countShow(show) > 0));
-      if (news && !deletedShows.remembered().contains(delete.record())) {
-        history.add(RestoreNote.IMPORTED.on(delete));
-      }
-      if (unsettled && rolledBack && !open) {
-        // The copies hold nothing of the show, so whatever a repeat finds has come since.
-        notes.add(RestoreNote.DISMISSED.on(delete));
-      } else if (despiteDelete.contains(show)) {
-        if (open) {
-          notes.add(RestoreNote.DISMISSED.on(delete));
+  private long sendParts(LongConsumer progress) throws IOException {
+    long done = 0;
+    long saved = 0;
+    for (int part = 1; part <= backup.summary().parts(); part++) {
+      List<Entry.Chunk> chunks = backup.chunks(part);
+      for (Entry.Chunk chunk : chunks) {
+        if (shows.add(chunk.show())) {
+          announce(chunk.show());
         }
-      } else if (open || (news && client.countShow(show) > 0)) {
-        notes.add(RestoreNote.DOUBTED.on(delete));
-        doubted.add(show);
+      }
+      saved +=
+          sendChunks(
+              chunks,
+              backup.isLeftOut(part)
+                  ? TraceServer.RESTORE_LEFT_OUT_PATH
+                  : TraceServer.RESTORE_PATH);
+      done += chunks.size();
+      if (done > 0) {
+        progress.accept(done);
       }
     }
-    client.log().addOrWarn(history);
-    notes.addAll(history);
-    sendToEveryGroup(notes);
-    for (Digest show : doubted) {
-      doubts.add(
-          "the backup knows a delete of show %s, and the stores hold chunks of it, which were kept. If they came from an earlier backup or copy of the stores, delete the show's traces with --show %s. Either way, then restore this one with --despite-delete %s"
-              .formatted(show, show, show));
+    return saved;
+  }
+
+  /** So that the show's next delete erases the backup's eras too, and a later backup can object. */
+  private void announce(Digest show) {
+    String id = show.toString();
+    Set<String> eras = backup.erasOf(id, backedUp);
+    ShowEras here = known.log.of(id);
+    if (Verdict.of(eras, here) == Verdict.RESTORED && !here.held().containsAll(eras)) {
+      client.erasures().commit(new RestoreEras(id, eras));
     }
   }
 
-  /**
-   * Bans the viewers whom only the sites know as deleted, and erases what they have uploaded since
-   * the stores forgot them. Returns how many chunks went.
-   */
-  private long sendNamelessBans() throws IOException {
-    known = learn();
-    Set<String> named =
-        known.stores.all().stream().map(it -> NamelessBan.of(it).key()).collect(Collectors.toSet());
-    Set<Entry> bans = new HashSet<>();
-    sites.viewers().keys().stream()
-        .filter(key -> !named.contains(key))
-        .flatMap(key -> NamelessBan.parse(key).stream())
-        .forEach(ban -> bans.add(ban.note()));
-    if (bans.isEmpty()) {
-      return 0;
+  private Verdict verdict(Digest show, Known now) {
+    String id = show.toString();
+    return choices.despiteDelete().contains(show)
+        ? Verdict.RESTORED
+        : Verdict.of(backup.erasOf(id, backedUp), now.log.of(id));
+  }
+
+  private Outcome outcome(long saved, long expired) {
+    Set<Digest> deleted = new HashSet<>();
+    // A backup that knows a show's delete may have no chunk of it.
+    Set<Digest> named = new HashSet<>(shows);
+    backedUp.shows().forEach(id -> named.add(Digest.parse(id)));
+    for (Digest show : named) {
+      Verdict verdict = verdict(show, known);
+      if (verdict == Verdict.BLOCKED) {
+        doubts.add(
+            "show %s was left out, since the stores may hold traces of it that are known as deleted, as from an earlier backup. Run 'lumen traces delete' with --show %s, and restore again. To keep them, add --despite-delete %s"
+                .formatted(show, show, show));
+      } else if (verdict == Verdict.DOUBTFUL && shows.contains(show)) {
+        doubts.add(
+            "show %s was left out. Its traces were deleted, but perhaps before the backup or in another cluster. To restore it, add --despite-delete %s"
+                .formatted(show, show));
+      } else if (verdict == Verdict.DELETED && shows.contains(show)) {
+        deleted.add(show);
+      }
     }
-    // Stores that have the bans erase by themselves, and then nothing would be left to count.
-    long erased = repeatDeletesOfHeldViewers();
-    sendToEveryGroup(bans);
-    return erased + repeatDeletesOfHeldViewers();
-  }
-
-  private long repeatDeletesOfHeldViewers() throws IOException {
-    MergedRead read = client.readAll();
-    long erased = repeatDeletes(Stream.generate(read::nextHeld).takeWhile(Objects::nonNull));
-    TraceClient.checkAnswered(read.gaps());
-    return erased;
-  }
-
-  /** Sites keep no names, so a delete can be repeated in full only for a viewer with a chunk. */
-  private long repeatDeletes(Stream<Entry.Chunk> chunks) throws IOException {
-    Set<Entry> lost =
-        chunks
-            .filter(chunk -> !known.stores.bans(chunk.show(), chunk.viewer()))
-            .flatMap(chunk -> NamelessBan.named(chunk, sites.viewers().keys()).stream())
-            .collect(Collectors.toSet());
-    long erased = 0;
-    for (Entry delete : lost) {
-      erased += chunksUnder(delete);
-    }
-    client.log().addOrWarn(lost);
-    sendToEveryGroup(lost);
-    return erased;
-  }
-
-  private void sendToEveryGroup(Set<Entry> deletes) {
-    for (List<Entry> batch :
-        deletes.stream().gather(Gatherers.windowFixed(BATCH_DELETES)).toList()) {
-      groups.members().forEach(stores -> send(stores, TraceServer.RESTORE_PATH, () -> batch));
-    }
-  }
-
-  /** Earlier versions also deleted longer spellings of a name, which no ticket can hold. */
-  private long chunksUnder(Entry delete) throws IOException {
-    return delete.viewer().getBytes(UTF_8).length > Ticket.MAX_VIEWER_BYTES
-        ? 0
-        : client.count(
-            new DeleteRequest(
-                delete.viewer(),
-                delete.show().equals(Entry.Tombstone.EVERY_SHOW)
-                    ? null
-                    : delete.show().toString()));
+    return new Outcome(
+        saved,
+        backup.summary().chunks() - saved - expired,
+        expired,
+        deleted,
+        erased,
+        banned,
+        doubts);
   }
 
   private long sendChunks(List<Entry.Chunk> chunks, String path) {
@@ -443,14 +321,16 @@ public final class Restore {
    */
   private List<? extends Entry> stillWanted(List<Entry.Chunk> chunks) {
     Known now = known;
+    Map<Digest, Verdict> verdicts = new HashMap<>();
     return chunks.stream()
         .filter(
             chunk ->
-                !now.deletedShows.containsKey(chunk.show())
-                    && !backedUp.contains(new Entry.Tombstone(chunk.show(), chunk.viewer()))
-                    && !backedUp.contains(
-                        new Entry.Tombstone(Entry.Tombstone.EVERY_SHOW, chunk.viewer()))
-                    && !now.stores.bans(chunk.show(), chunk.viewer()))
+                verdicts.computeIfAbsent(chunk.show(), show -> verdict(show, now))
+                    == Verdict.RESTORED)
+        .filter(
+            chunk ->
+                Ban.covering(chunk.viewer(), chunk.show()).stream()
+                    .noneMatch(backedUp.bans()::contains))
         .map(chunk -> chunk.inGeneration(now.stores.generation(chunk.show())))
         .toList();
   }

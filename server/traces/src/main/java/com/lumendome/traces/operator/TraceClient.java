@@ -3,38 +3,34 @@ package com.lumendome.traces.operator;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.control.FormatGate;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.ErasureChange.BanViewers;
+import com.lumendome.node.erasures.ErasureChange.EraseShow;
+import com.lumendome.node.erasures.ErasureSummary;
+import com.lumendome.node.erasures.ErasuresClient;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.NotedTraceGroups;
-import com.lumendome.node.map.KnownMap;
-import com.lumendome.traces.DiskClaim;
-import com.lumendome.traces.KnownGroups;
+import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
-import com.lumendome.traces.server.DeleteAnswer;
 import com.lumendome.traces.server.DeleteRequest;
-import com.lumendome.traces.server.ForgetRequest;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
-import com.lumendome.traces.wire.DeleteIntent;
+import com.lumendome.traces.upgrade.DeletesImport;
 import com.lumendome.traces.wire.Entry;
-import com.lumendome.traces.wire.ShowDelete;
+import com.lumendome.traces.wire.Entry.Tombstone;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.Queue;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -56,6 +52,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
   private final OperatorClient client;
   private final DeleteLog log;
   private final KeyReads reads;
+  private final ErasuresClient erasures;
 
   public TraceClient(ClusterFile cluster) {
     this.cluster = cluster;
@@ -63,6 +60,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
     this.log = new DeleteLog(new Keys(cluster.settings().keys()).deleteLogFolder());
     this.client = new OperatorClient(cluster, TIMEOUT);
     this.reads = new KeyReads(groups, this);
+    this.erasures = new ErasuresClient(cluster);
   }
 
   /** Every chunk that one store holds. Throws if it is down, or has not caught up. */
@@ -78,59 +76,92 @@ public final class TraceClient implements StorePages, AutoCloseable {
     }
   }
 
-  public MergedRead readAll() {
-    return readAll(this);
+  /** It is no older than the control log is now. */
+  public MergedRead readAll() throws IOException {
+    return readAll(groups, "");
   }
 
-  private MergedRead readAll(StorePages pages) {
-    return new MergedRead(groups, new UnbrokenPages(groups, pages, this::lineage), RESTART_WAIT);
+  public MergedRead readGroup(List<String> group) throws IOException {
+    return readAll(List.of(group), "");
   }
 
   /** It also tells which chunks crowd maps leave out, which costs the stores more. */
-  MergedRead readAllMarked() {
-    return readAll((store, afterKey) -> page(store, afterKey, "&marks=1"));
+  MergedRead readAllMarked() throws IOException {
+    return readAll(groups, "&marks=1");
+  }
+
+  private MergedRead readAll(List<List<String>> some, String options) throws IOException {
+    String query = options + "&log=" + erasures.index();
+    // The backup of a sealed group must be its last word.
+    StorePages pages =
+        (store, afterKey) ->
+            page(store, afterKey, query + (cluster.member(store).sealed() ? "&sealed=1" : ""));
+    return new MergedRead(some, new UnbrokenPages(some, pages, this::lineage), RESTART_WAIT);
   }
 
   private long lineage(String store) throws IOException {
-    try {
-      return Json.read(
-          client.call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]), Long.class);
-    } catch (HttpError e) {
-      throw new IOException(e.getMessage(), e);
-    }
+    return Json.read(call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]), Long.class);
   }
 
-  List<GroupHeads> heads() throws IOException {
-    List<GroupHeads> heads = new ArrayList<>();
+  /** The one that two of the group's stores have. */
+  public long lineage(List<String> group) throws IOException {
+    GroupAnswers answers =
+        GroupAnswers.ask(
+            group,
+            store -> client.call(store, "GET", TraceServer.LINEAGE_PATH, new byte[0]),
+            THIRD_STORE_WAIT);
+    checkAnswered(answers.gaps());
+    List<Long> told = answers.bodies().stream().map(body -> Json.read(body, Long.class)).toList();
+    return told.stream()
+        .filter(it -> it != 0 && Collections.frequency(told, it) >= GroupAnswers.ENOUGH)
+        .findAny()
+        .orElseThrow(
+            () ->
+                new IOException(
+                    "no two of "
+                        + StoreGroups.name(group)
+                        + " work together yet; see 'lumen status'"));
+  }
+
+  /**
+   * Throws unless the control log may decide deletes. A log that began over the stores of a release
+   * without one first takes theirs over.
+   */
+  ErasureSummary beginDeleting() throws IOException {
+    ErasureSummary now = erasures.summary();
+    if (now.awaitsImport()) {
+      throw FormatGate.closedTo("deleting or restoring traces");
+    }
+    if (needsImport(now)) {
+      DeletesImport.plan(this, cluster, Set.of()).carryOut();
+      return erasures.summary();
+    }
+    return now;
+  }
+
+  /** Whether the stores may have deletes that the control log has yet to take over. */
+  public boolean needsImport() throws IOException {
+    return needsImport(erasures.summary());
+  }
+
+  private boolean needsImport(ErasureSummary log) throws IOException {
+    if (log.inForce() || log.awaitsImport()) {
+      return log.awaitsImport();
+    }
     for (List<String> group : groups) {
-      GroupAnswers answers =
-          GroupAnswers.ask(
-              group,
-              store -> client.call(store, "GET", TraceServer.HEADS_PATH, new byte[0]),
-              THIRD_STORE_WAIT);
-      heads.add(
-          GroupHeads.ofTwoAmong(
-              answers.bodies().stream().map(body -> Json.read(body, GroupHeads.class)).toList()));
+      if (!log.owns(lineage(group))) {
+        return true;
+      }
     }
-    return heads;
+    return false;
   }
 
-  /** Whether the stores hold this chunk, in any generation. */
-  boolean holds(Entry.Chunk chunk) throws IOException {
-    byte[] key = Layout.key(chunk.inGeneration(0));
-    byte[] justBefore = Arrays.copyOf(key, key.length - 1);
-    MergedRead read = reads.after(justBefore);
-    Entry.Chunk first = read.next();
-    checkAnswered(read.gaps());
-    return first != null && Arrays.equals(Layout.key(first.inGeneration(0)), key);
-  }
-
-  /** Empty if the groups' own counts will do, or if a group cannot be read. */
-  private OptionalLong countOnce(
-      Collection<Long> byGroup, Supplier<List<byte[]>> keyPrefixes, long most) {
+  /** The sum of the groups' own counts will do if only one has chunks, or if one cannot be read. */
+  private long countOnce(List<Long> byGroup, Supplier<List<byte[]>> keyPrefixes, long most) {
+    long sum = byGroup.stream().mapToLong(Long::longValue).sum();
     return byGroup.stream().filter(chunks -> chunks > 0).count() < 2
-        ? OptionalLong.empty()
-        : reads.count(keyPrefixes.get(), most);
+        ? sum
+        : reads.count(keyPrefixes.get(), most).orElse(sum);
   }
 
   /** None if the stores cannot list their shows, which must not hold a delete back. */
@@ -144,36 +175,27 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   /**
-   * Returns once two stores of every group have synced the tombstone. It is safe to repeat.
+   * Returns once the control log has the ban, and two stores of every group have synced it. It is
+   * safe to repeat.
    *
    * @return how many chunks went
    */
   public long delete(DeleteRequest request) throws IOException {
-    List<String> gaps = new ArrayList<>();
-    Set<String> known = new TreeSet<>();
-    long chunks = 0;
-
-    // Groups copy each other's deletes, so a later one may have nothing left by its turn.
-    Queue<Long> before = new ArrayDeque<>();
+    beginDeleting();
+    List<Long> byGroup = new ArrayList<>();
     for (List<String> group : groups) {
-      // A store that does not answer is for the delete itself to report.
-      before.add(count(group, request, new ArrayList<>()));
+      // A store that does not answer must not hold the delete back.
+      byGroup.add(count(group, request, new ArrayList<>()));
     }
-    OptionalLong once = countOnce(before, () -> keyPrefixes(request), Long.MAX_VALUE);
-    for (List<String> group : groups) {
-      // A group that is joining has been noted by two stores, so by one of any two.
-      long most = before.remove();
-      for (byte[] body : postToTwo(group, TraceServer.DELETE_PATH, request, gaps)) {
-
-        DeleteAnswer answer = Json.read(body, DeleteAnswer.class);
-        most = Math.max(most, answer.chunks());
-        known.addAll(answer.groups());
-      }
-      chunks += most;
-    }
-    checkDone(gaps, known);
-    note(request.tombstone());
-    return once.orElse(chunks);
+    long chunks = countOnce(byGroup, () -> keyPrefixes(request), Long.MAX_VALUE);
+    erasures.commit(new BanViewers(List.of(request.ban().key()), false));
+    // The name spares the stores a search of their disks.
+    confirm(
+        new DeleteList().add(List.of(request.tombstone())),
+        "POST",
+        TraceServer.DELETE_PATH,
+        Json.write(request));
+    return chunks;
   }
 
   /**
@@ -181,40 +203,53 @@ public final class TraceClient implements StorePages, AutoCloseable {
    *
    * @return how many went, counted up to {@link Ledger#MOST_COUNTED}
    */
-  public long deleteShow(String id, Instant now) throws IOException {
-    String path = TraceServer.SHOWS_PATH + id;
-    int generation = 0;
+  public long deleteShow(String id) throws IOException {
+    Digest show = DeleteRequest.showId(id);
+    int generation = beginDeleting().of(show.toString()).generation();
     List<Long> byGroup = new ArrayList<>();
-    // Every group gets the same generation. Otherwise one group's delete, once the others had
-    // copied it, could take chunks that were saved after this call.
+    // Stores are ahead of a log that has lost a delete.
     for (List<String> group : groups) {
-      List<ShowTraces> held = describe(group, path);
+      List<ShowTraces> held = describe(group, show);
       generation =
           Math.max(generation, held.stream().mapToInt(ShowTraces::generation).max().orElse(0));
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
-    long chunks =
-        countOnce(byGroup, () -> List.of(Layout.chunksOf(Digest.parse(id))), Ledger.MOST_COUNTED)
-            .orElse(byGroup.stream().mapToLong(Long::longValue).sum());
-    ShowDelete delete = log.begin(Digest.parse(id), generation);
+    long chunks = countOnce(byGroup, () -> List.of(Layout.chunksOf(show)), Ledger.MOST_COUNTED);
+    long index = erasures.commit(EraseShow.before(show.toString(), generation + 1));
+    Set<String> erased = erasures.summary().of(show.toString()).erased();
+    confirm(
+        new DeleteList().addErased(show.toString(), erased),
+        "GET",
+        TraceServer.ERASED_PATH + "?log=" + index,
+        new byte[0]);
+    return chunks;
+  }
+
+  /** Notes a delete that the log has taken, and asks two stores of each group to sync it. */
+  private void confirm(DeleteList deleted, String method, String path, byte[] body)
+      throws IOException {
     List<String> gaps = new ArrayList<>();
-    Entry intent = new DeleteIntent(delete, now).tombstone();
+    IOException unnoted = null;
+    try {
+      log.add(deleted.entries());
+    } catch (IOException e) {
+      unnoted = e;
+    }
     for (List<String> group : groups) {
-      callTwo(group, "POST", TraceServer.RESTORE_PATH, intent.encode(), gaps);
+      callTwo(group, method, path, body, gaps);
     }
     if (!gaps.isEmpty()) {
-      throw new IOException("nothing was deleted; run it again (" + String.join("; ", gaps) + ")");
+      throw new IOException(
+          "the delete stands, but two stores of each group have yet to carry it out, as they will once they can. Run it again to be sure ("
+              + String.join("; ", gaps)
+              + ")");
     }
-    Set<String> known = new TreeSet<>();
-    String target = path + "/before/" + delete.generation() + "?at=" + now.toEpochMilli();
-    for (List<String> group : groups) {
-      for (byte[] body : callTwo(group, "DELETE", target, new byte[0], gaps)) {
-        known.addAll(Json.read(body, DeleteAnswer.class).groups());
-      }
+    if (unnoted != null) {
+      throw new IOException(
+          "the stores have carried out the delete, but a restore after the loss of the cluster could undo it, since it cannot be noted in %s. Mend that, and run it again"
+              .formatted(log.folder()),
+          unnoted);
     }
-    checkDone(gaps, known);
-    note(delete.record(), intent);
-    return chunks;
   }
 
   /** How many chunks the stores hold of a viewer. */
@@ -228,17 +263,21 @@ public final class TraceClient implements StorePages, AutoCloseable {
     return chunks;
   }
 
-  /** As {@link #deleteShow} counts. */
-  long countShow(Digest show) throws IOException {
-    long chunks = 0;
-    for (List<String> group : groups) {
-      chunks +=
-          describe(group, TraceServer.SHOWS_PATH + show).stream()
-              .mapToLong(ShowTraces::chunks)
-              .max()
-              .orElse(0);
+  /**
+   * For each of these bans that covers chunks which the stores serve, their viewer and how many. It
+   * reads every chunk, unless there is no ban.
+   */
+  public static Map<Tombstone, Long> chunksUnder(Set<Ban> bans, MergedRead read)
+      throws IOException {
+    Map<Tombstone, Long> counts = new HashMap<>();
+    for (Entry.Chunk chunk; !bans.isEmpty() && (chunk = read.next()) != null; ) {
+      String viewer = chunk.viewer();
+      Ban.covering(viewer, chunk.show()).stream()
+          .filter(bans::contains)
+          .forEach(ban -> counts.merge(new Tombstone(ban.show(), viewer), 1L, Long::sum));
     }
-    return chunks;
+    checkAnswered(read.unread());
+    return counts;
   }
 
   /** The ids of the shows of which stores hold chunks. */
@@ -257,33 +296,18 @@ public final class TraceClient implements StorePages, AutoCloseable {
     return shows;
   }
 
-  static void checkAnswered(List<String> gaps) throws IOException {
+  public static void checkAnswered(List<String> gaps) throws IOException {
     if (!gaps.isEmpty()) {
       throw new IOException(
           "two stores of each group must answer (" + String.join("; ", gaps) + ")");
     }
   }
 
-  private void note(Entry... entries) throws IOException {
-    try {
-      log.add(List.of(entries));
-    } catch (IOException e) {
-      throw new IOException(
-          "the stores have carried out the delete, but a restore could undo it, since it cannot be noted in %s. Mend that, and run it again"
-              .formatted(log.folder()),
-          e);
-    }
-  }
-
-  /** Asks all three, since only one may know the generation that a failed delete announced. */
-  private List<ShowTraces> describe(List<String> group, String path) throws IOException {
+  public List<ShowTraces> describe(List<String> group, Digest show) throws IOException {
+    String path = TraceServer.SHOWS_PATH + show;
     GroupAnswers answers =
         GroupAnswers.ask(
-            group, store -> client.call(store, "GET", path, new byte[0]), THIRD_STORE_WAIT);
-    Optional<HttpError> bad = answers.refusal(400);
-    if (bad.isPresent()) {
-      throw new BadInputException(String.valueOf(bad.get().getMessage()));
-    }
+            group, store -> client.call(store, "GET", path, new byte[0]), Duration.ZERO);
     if (!answers.enough()) {
       throw new IOException(
           "nothing was deleted, since two stores of each group must answer ("
@@ -291,14 +315,6 @@ public final class TraceClient implements StorePages, AutoCloseable {
               + ")");
     }
     return answers.bodies().stream().map(body -> Json.read(body, ShowTraces.class)).toList();
-  }
-
-  private void checkDone(List<String> gaps, Set<String> knownGroups) throws IOException {
-    gaps.addAll(MergedRead.unlisted(knownGroups, groups));
-    if (!gaps.isEmpty()) {
-      throw new IOException(
-          "the delete may be only partly done; run it again (" + String.join("; ", gaps) + ")");
-    }
   }
 
   private long count(List<String> group, DeleteRequest request, List<String> gaps)
@@ -309,89 +325,23 @@ public final class TraceClient implements StorePages, AutoCloseable {
         .orElse(0);
   }
 
-  /**
-   * Tells every group that the disks of all are one cluster's, so they copy each other's deletes.
-   */
-  public void adopt() throws IOException {
-    byte[] word = DiskClaim.adoption(new SecureRandom().nextLong()).encode();
-    List<String> gaps = new ArrayList<>();
-    for (List<String> group : groups) {
-      gaps.addAll(
-          GroupAnswers.ask(
-                  group,
-                  store -> client.call(store, "POST", TraceServer.RESTORE_PATH, word),
-                  Duration.ZERO)
-              .gaps());
-    }
-    if (!gaps.isEmpty()) {
-      throw new IOException("not every group was adopted (" + String.join("; ", gaps) + ")");
-    }
-  }
-
-  /**
-   * Makes the stores stop counting on a group that the cluster file no longer lists.
-   *
-   * @param deadSites those that need not answer, since the operator knows that they do not run
-   */
-  public void forget(List<String> stores, List<String> deadSites, KnownMap map) throws IOException {
-    String name = KnownGroups.name(stores);
-    if (groups.stream().map(KnownGroups::name).anyMatch(name::equals)) {
-      throw new BadInputException("take " + name + " out of the cluster file first");
-    }
-    deadSites.forEach(cluster::site);
-    // Only the machine that has every node's keys can tell which stores have none.
-    boolean issuesKeys =
-        cluster.registrarIds().getFirst().stream()
-            .allMatch(id -> NotedTraceGroups.hasKeys(cluster, id));
-    // As when the ids that 'init' wrote are changed: the others cannot have run yet.
-    List<List<String>> mayHaveRun =
-        groups.stream()
-            .filter(
-                group ->
-                    !issuesKeys
-                        || group.stream().anyMatch(id -> NotedTraceGroups.hasKeys(cluster, id)))
-            .toList();
-    // A group that still runs would say saved to them, even for a viewer who is deleted later.
-    if (!mayHaveRun.isEmpty()) {
-      SiteStores.checkUnused(stores, map.orRefuse("nothing was forgotten"), deadSites);
-    }
-    boolean wasNoted = NotedTraceGroups.forget(cluster, stores);
-    byte[] request = Json.write(new ForgetRequest(name));
-    List<String> gaps = new ArrayList<>();
-    for (List<String> group : wasNoted ? mayHaveRun : groups) {
-      GroupAnswers answers =
-          GroupAnswers.ask(
-              group,
-              store -> client.call(store, "POST", TraceServer.FORGET_PATH, request),
-              Duration.ZERO);
-      // Stores that never met the group have nothing to forget.
-      if (!wasNoted || answers.refusal(404).isEmpty()) {
-        gaps.addAll(answers.gaps());
-      }
-    }
-    if (!gaps.isEmpty()) {
-      throw new IOException("not every group has forgotten it (" + String.join("; ", gaps) + ")");
-    }
-  }
-
   /** Equal in two clusters only if they share their keys. */
   String authority() throws IOException {
     return Digest.of(Files.readAllBytes(new Keys(cluster.settings().keys()).authoritiesFile()))
         .toString();
   }
 
-  DeleteLog log() {
+  public ErasuresClient erasures() {
+    return erasures;
+  }
+
+  public DeleteLog log() {
     return log;
   }
 
   /** Saves the entries on this store and a peer, and returns how many were not refused. */
   long restore(String store, String path, List<? extends Entry> entries) throws IOException {
-    try {
-      return Json.read(client.call(store, "POST", path, Entry.encodeAll(entries)), Long.class);
-    } catch (HttpError e) {
-      throw new IOException(
-          e.status() == 404 ? store + " has not been upgraded yet" : e.getMessage(), e);
-    }
+    return Json.read(call(store, "POST", path, Entry.encodeAll(entries)), Long.class);
   }
 
   @Override
@@ -415,6 +365,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
   @Override
   public void close() {
     client.close();
+    erasures.close();
   }
 
   private List<byte[]> postToTwo(List<String> group, String path, Object body, List<String> gaps)

@@ -4,10 +4,10 @@ import com.lumendome.node.http.Json;
 import java.util.List;
 
 /**
- * What a store says when two of its group have synced a delete.
+ * What a store says when it has synced a delete.
  *
  * @param chunks how many of them the store held just before
- * @param groups those that may hold traces, as the store knew them just after
+ * @param groups those that may hold traces, by the store's map
  */
 public record DeleteAnswer(long chunks, List<String> groups) {
   public DeleteAnswer {

@@ -5,6 +5,7 @@ import static java.text.Normalizer.normalize;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.Ban;
 import com.lumendome.node.keys.Ticket;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -28,12 +29,16 @@ public record DeleteRequest(String viewer, @Nullable String show) {
   }
 
   /** Refuses the ids that have a meaning of their own in the stores. */
-  static Digest showId(String show) {
+  public static Digest showId(String show) {
     Digest id = Digest.parse(show);
     if (id.equals(Tombstone.EVERY_SHOW) || Deletes.holdsNotes(id)) {
       throw new BadInputException("no show has the id " + show);
     }
     return id;
+  }
+
+  public Ban ban() {
+    return Ban.of(viewer, id(show));
   }
 
   public Tombstone tombstone() {

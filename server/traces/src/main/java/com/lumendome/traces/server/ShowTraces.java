@@ -3,8 +3,7 @@ package com.lumendome.traces.server;
 /**
  * What one store holds of a show.
  *
- * @param generation the highest that a {@link com.lumendome.traces.wire.ShowDelete} has used or
- *     announced
+ * @param generation in which it saves them
  * @param chunks counted up to {@link com.lumendome.traces.disk.Ledger#MOST_COUNTED}
  */
 public record ShowTraces(int generation, long chunks) {}

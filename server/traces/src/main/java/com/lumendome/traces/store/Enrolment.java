@@ -1,20 +1,19 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.files.RestartWitness.Mark;
 import com.lumendome.traces.DiskClaim;
-import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.ProgressWitness;
-import com.lumendome.traces.disk.ProgressWitness.Mark;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
- * Ties a store's disk to its group, and puts the group among the {@link KnownGroups}. A store
- * enrols once after each start, when it has caught up from two peers that name the same group. If
- * its {@link ProgressWitness} shows that the disk is as it left it, the last enrolment still
- * stands.
+ * Ties a store's disk to its group. A store enrols once after each start, when it has caught up
+ * from two peers that name the same group. If its {@link ProgressWitness} shows that the disk is as
+ * it left it, the last enrolment still stands.
  *
  * <p>A disk that is new, or in a new place, first makes a {@link DiskClaim}. It enrols once both
  * peers have that, so whatever ran under its id before can save with neither.
@@ -27,39 +26,41 @@ final class Enrolment {
   private final Ledger ledger;
   private final ProgressWitness witness;
   private boolean done;
-  private boolean vouchedFor;
-  private int forgottenAt;
+
+  /** Whether the disk has every delete that was confirmed before this start. */
+  private boolean hasDeletes;
 
   /**
    * Refuses a disk whose group has lost two of its stores: they could be the two that have a chunk
    * or a delete, and they could go on saving by themselves.
    */
-  Enrolment(StoreConfig config, List<String> stores, Ledger ledger, ProgressWitness witness) {
+  Enrolment(StoreConfig config, Ledger ledger, ProgressWitness witness) {
     this.store = config.name();
     this.diskId = ledger.diskId() == 0 ? config.incarnation() : ledger.diskId();
     // A copy of a folder has its id too.
     this.disk = diskId ^ StoreGroups.hash(config.place());
-    this.group = KnownGroups.name(stores);
+    this.group = StoreGroups.name(config.group());
     this.ledger = ledger;
     this.witness = witness;
     String before = ledger.group();
     if (before != null
-        && KnownGroups.stores(before).stream().filter(stores::contains).count() < 2) {
+        && Stream.of(before.split(",")).filter(config.group()::contains).count() < 2) {
       throw new BadInputException(
-          ("the folder of %s holds the traces of the group %s, but the cluster file puts it in %s."
+          ("the folder of %s holds the traces of the group %s, but the map puts it in %s."
                   + " Replace one store of a group at a time, and wait until all three are ready")
               .formatted(store, before, group));
     }
     Mark last = witness.recall();
-    done =
-        last != null
-            && last.fingerprint() == mark().fingerprint()
-            && last.entries() <= ledger.entries();
+    done = last != null && last.series() == mark().series() && last.count() <= ledger.entries();
+    hasDeletes = done;
   }
 
   /** Call after each sync, before the peers hear anything. */
   void synced() {
-    witness.keep(isIntact() ? mark() : null);
+    Mark next = stands() ? mark() : null;
+    if (!Objects.equals(next, witness.recall())) {
+      witness.keep(next);
+    }
   }
 
   long disk() {
@@ -85,56 +86,34 @@ final class Enrolment {
     return group;
   }
 
-  /** Whether the store may vote. It stops if it learns that its group was replaced or forgotten. */
+  /** Whether the store may vote. */
   boolean stands() {
-    return vouchedFor && isIntact() && ledger.knownGroups().change(group) > forgottenAt;
+    return done && hasDeletes && holdsId();
   }
 
-  /**
-   * Kept off the disk: a store that restarted with the note would enrol anew on the word of a peer
-   * that has not heard yet, without the deletes that it has missed.
-   */
-  void hearForgotten(int change) {
-    forgottenAt = Math.max(forgottenAt, change);
+  /** Call after each sync. Without a witness, only the log can show that no delete is missing. */
+  void compareWith(ErasureFollower erasures) {
+    hasDeletes = !erasures.isStranger() && (hasDeletes || erasures.index() > 0);
   }
 
-  /** Whether it has all that it ever confirmed. */
-  private boolean isIntact() {
-    return done && holdsId() && ledger.knownGroups().has(group);
-  }
-
-  /**
-   * A group that has stood still may have been forgotten meanwhile, and so have missed deletes.
-   * Call once a peer votes, or another group's deletes are here. A group that is back enrols anew.
-   */
-  void vouchFor() {
-    vouchedFor = true;
-    done &= ledger.knownGroups().has(group);
-  }
-
-  boolean isVouchedFor() {
-    return vouchedFor;
+  boolean hasDeletes() {
+    return hasDeletes;
   }
 
   boolean done() {
     return done;
   }
 
-  /** Whether this disk has served this group before, and the group still counts. */
+  /** Whether this disk has served this group before. */
   boolean isOnDisk() {
-    return group.equals(ledger.group()) && holdsId() && ledger.knownGroups().has(group);
+    return group.equals(ledger.group()) && holdsId();
   }
 
   /** Takes two calls if there is something to write, so that a sync comes between them. */
   void advance(BooleanSupplier makeRoom) {
-    String before = ledger.group();
     if (isOnDisk()) {
       done = true;
     } else if (makeRoom.getAsBoolean()) {
-      ledger.add(ledger.knownGroups().note(group, true));
-      if (before != null && !before.equals(group)) {
-        ledger.add(ledger.knownGroups().note(before, false));
-      }
       ledger.recordGroup(group);
     }
   }

@@ -3,7 +3,8 @@ package com.lumendome.traces.store;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.wire.TraceMessage.Standing;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gives a store's disk the lineage that all disks of its group share; see {@link Ledger#lineage}.
@@ -14,28 +15,31 @@ record GroupLineage(StoreConfig config, Ledger ledger, Replica left, Replica rig
     return ledger.lineage() == 0 && (left.isForeign() || right.isForeign());
   }
 
-  /** Whether a peer has been heard whose disk is not foreign. Until then its own may be. */
-  boolean isShared() {
-    return Stream.of(left, right).anyMatch(peer -> peer.hasSpoken() && !peer.isForeign());
-  }
-
   /** Before it takes anything from that peer. */
-  void adopt(Replica peer, boolean hasRoom) {
+  void adopt(Replica peer, BooleanSupplier makeRoom) {
     Standing theirs = peer.standing();
     if (ledger.lineage() == 0
-        && hasRoom
         && theirs != null
         && theirs.lineage() != 0
         && peer.agrees()
-        && !isStray()) {
+        && !isStray()
+        && makeRoom.getAsBoolean()) {
       ledger.recordLineage(theirs.lineage());
     }
   }
 
-  /** If no disk of the group has a lineage, the store whose id sorts first gives them one. */
-  void draw(boolean hasRoom) {
-    if (ledger.lineage() == 0 && hasRoom && leavesLineageToUs(left) && leavesLineageToUs(right)) {
-      ledger.recordLineage(StoreGroups.hash("lineage " + config.incarnation()));
+  /**
+   * If no disk of the group has a lineage, the store whose id sorts first gives them one. Call with
+   * all that both peers hold. Chunks and deletes are then from release 0.4.0 or earlier, and the
+   * control log owns them only once it has taken them over.
+   */
+  void draw(ErasureFollower erasures, BooleanSupplier makeRoom) {
+    if (ledger.lineage() == 0 && leavesLineageToUs(left) && leavesLineageToUs(right)) {
+      long random = StoreGroups.hash("lineage " + config.incarnation());
+      boolean blank = ledger.shows().isEmpty() && ledger.deletes().count() == 0;
+      (blank ? erasures.newLineage((int) random) : Optional.of(random))
+          .filter(_ -> makeRoom.getAsBoolean())
+          .ifPresent(ledger::recordLineage);
     }
   }
 

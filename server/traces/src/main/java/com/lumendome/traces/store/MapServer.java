@@ -73,7 +73,6 @@ final class MapServer {
     @Nullable CompletableFuture<MapBuild> build;
   }
 
-  private final List<List<String>> otherGroups;
   private final Ledger ledger;
   private final Peers peers;
   private final Executor builder;
@@ -82,15 +81,23 @@ final class MapServer {
       new LinkedHashMap<>(16, 0.75f, true);
   private final Map<MapWindow, Job> jobs = new LinkedHashMap<>();
   private final Set<MapWindow> running = new LinkedHashSet<>();
+  private List<List<String>> otherGroups = List.of();
   private long dropped;
   private int allowance = MOST_SAVED_UP;
 
-  /** Takes each other group with the store first that this one is to ask first. */
-  MapServer(List<List<String>> otherGroups, Ledger ledger, Peers peers, Executor builder) {
-    this.otherGroups = otherGroups;
+  MapServer(Ledger ledger, Peers peers, Executor builder) {
     this.ledger = ledger;
     this.peers = peers;
     this.builder = builder;
+  }
+
+  /** Takes each other group with the store first that this one is to ask first. */
+  void sampleFrom(List<List<String>> groups) {
+    otherGroups = groups;
+  }
+
+  boolean hasOtherGroups() {
+    return !otherGroups.isEmpty();
   }
 
   long dropped() {
@@ -222,7 +229,7 @@ final class MapServer {
   private boolean noneDeleted(MapWindow window, MapBuild build, int generation) {
     return generation == generation(window)
         && build.viewers().stream()
-            .noneMatch(viewer -> ledger.deletes().shutsOut(window.show(), viewer));
+            .noneMatch(viewer -> ledger.deletes().bans(window.show(), viewer));
   }
 
   private void answer(String site, MapQuery query, MapBuild build) {

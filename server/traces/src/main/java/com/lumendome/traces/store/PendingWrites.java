@@ -6,7 +6,6 @@ import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Position;
 import com.lumendome.traces.wire.Entry;
-import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Outcome;
 import java.util.ArrayList;
@@ -85,8 +84,7 @@ final class PendingWrites {
   }
 
   private static boolean confirms(Replica peer, boolean votes, Waiter waiter) {
-    return (votes && peer.confirms(waiter.position(), waiter.commit()))
-        || (waiter.entry() instanceof Tombstone && peer.hadSameDeletes(waiter.commit()));
+    return votes && peer.confirms(waiter.position(), waiter.commit());
   }
 
   /**

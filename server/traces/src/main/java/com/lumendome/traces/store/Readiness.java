@@ -1,8 +1,5 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.traces.DeleteHistory;
-import com.lumendome.traces.KnownGroups;
-import com.lumendome.traces.disk.Ledger;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -12,57 +9,32 @@ import org.jspecify.annotations.Nullable;
 final class Readiness {
   private static final String CATCHING_UP = "it has not yet caught up from both peers";
   private static final String REPLACED = "another process has taken over its id. Stop this one";
+  private static final String STRANGER =
+      "its folder is from another cluster, or from before its group was rebuilt, so this cluster's deletes could erase the wrong traces. Start it with an empty folder";
   private static final String HOLDS_DELETED =
       "its disk is so full that it cannot erase deleted traces";
 
-  private final StoreConfig config;
-  private final Ledger ledger;
   private final Enrolment enrolment;
-  private final DeleteExchange exchange;
+  private final ErasureFollower erasures;
   private final Replica left;
   private final Replica right;
   private boolean caughtUp;
 
-  /**
-   * Whether it has had all of both peers' tombstones, which a full store can without catching up.
-   */
-  private boolean matchedDeletes;
+  Readiness(Enrolment enrolment, ErasureFollower erasures, Replica left, Replica right) {
 
-  Readiness(
-      StoreConfig config,
-      Ledger ledger,
-      Enrolment enrolment,
-      DeleteExchange exchange,
-      Replica left,
-      Replica right) {
-    this.config = config;
-    this.ledger = ledger;
     this.enrolment = enrolment;
-    this.exchange = exchange;
+    this.erasures = erasures;
     this.left = left;
     this.right = right;
   }
 
   /** Call after each sync. */
   void update() {
-    caughtUp =
-        caughtUp
-            || (left.handedOver()
-                && right.handedOver()
-                && enrolment.holdsId()
-                && lostGroup().isEmpty());
-    matchedDeletes = matchedDeletes || (left.hadSameDeletes(0) && right.hadSameDeletes(0));
+    caughtUp = caughtUp || (left.handedOver() && right.handedOver() && enrolment.holdsId());
   }
 
   boolean caughtUp() {
     return caughtUp;
-  }
-
-  void seekVoucher() {
-    if (!enrolment.isVouchedFor()
-        && (left.vouches() || right.vouches() || exchange.heardAnotherGroup())) {
-      enrolment.vouchFor();
-    }
   }
 
   /** It then falls silent, since its peers would hear two stores under one id. */
@@ -72,7 +44,7 @@ final class Readiness {
 
   /**
    * Whether it has started where a peer does not expect it, as the former process of a moved store
-   * does. It then makes no claim, and is silent until that peer's cluster file changes.
+   * does. It then makes no claim, and is silent until that peer's map changes.
    */
   boolean isMisplaced() {
     return misplacedBy().isPresent();
@@ -84,59 +56,49 @@ final class Readiness {
         : Stream.of(left, right).filter(Replica::expectsUsElsewhere).findFirst();
   }
 
-  private Optional<String> lostGroup() {
-    return config.lostGroup().filter(_ -> ledger.knownGroups().names().isEmpty());
-  }
-
-  boolean remembersDeletes() {
-    return enrolment.stands() || (matchedDeletes && enrolment.isOnDisk());
+  /**
+   * Whether its disk is the group's own. A full store may be unable to catch up, and must erase.
+   */
+  boolean isInService(boolean hasRoom) {
+    return enrolment.stands()
+        || (!hasRoom
+            && enrolment.hasDeletes()
+            && enrolment.isOnDisk()
+            && left.acceptsUs()
+            && right.acceptsUs());
   }
 
   boolean isCurrent() {
-    return caughtUp && !isReplaced() && exchange.unwrittenDeletes() == 0 && clash().isEmpty();
+    return caughtUp && !isReplaced() && enrolment.hasDeletes() && erasures.unwritten() == 0;
   }
 
-  /** A store that votes goes on without the other. */
-  private Optional<String> clash() {
-    return enrolment.stands() ? Optional.empty() : exchange.clashingStore();
-  }
-
-  @Nullable String obstacle(boolean hasRoom, long nowUs) {
+  @Nullable String obstacle(boolean hasRoom, boolean sealed, long nowUs) {
     if (isReplaced()) {
       return REPLACED;
     }
     Optional<Replica> misplacedBy = misplacedBy();
     if (misplacedBy.isPresent()) {
-      return "the cluster file of %s gives it another address. Stop it if the store has moved away, or else copy the file there"
+      return "the map of %s gives it another address. Stop it if the store has moved away, or else apply the map"
           .formatted(misplacedBy.get().name());
     }
+    if (erasures.isStranger()) {
+      return STRANGER;
+    }
     if (!hasRoom) {
-      return exchange.unwrittenDeletes() > 0 ? HOLDS_DELETED : "its disk is full";
+      return erasures.unwritten() > 0 ? HOLDS_DELETED : "its disk is full";
     }
     if (!caughtUp) {
-      return disagreement().or(this::lostGroup).orElseGet(() -> catchingUp(nowUs));
+      return disagreement().orElseGet(() -> catchingUp(nowUs));
     }
-    Optional<String> clash = clash();
-    if (clash.isPresent()) {
-      return DeleteHistory.advice("its disk and that of " + clash.get());
-    }
-    if (!enrolment.isVouchedFor()) {
-      return "its whole group was stopped, so it needs the deletes of another group. Two stores of one must be up, with a cluster file that lists "
-          + enrolment.group();
-    }
-    if (!enrolment.done()) {
-      return exchange
-          .unjoinedGroup()
-          .map(
-              group ->
-                  "it has not yet copied the deletes of %s. Two of those must be up, with a cluster file that lists %s"
-                      .formatted(KnownGroups.name(group), enrolment.group()))
-          .orElse(CATCHING_UP);
+    if (!enrolment.hasDeletes()) {
+      return "it has yet to learn from the control log what was deleted";
     }
     if (!enrolment.stands()) {
-      return "its group " + enrolment.group() + " was replaced or forgotten";
+      return erasures.lacksOldDeletes()
+          ? "its group is new, and learns the other groups' deletes at 'lumen upgrade finish'"
+          : CATCHING_UP;
     }
-    if (left.takesCopies(nowUs) || right.takesCopies(nowUs)) {
+    if (sealed || left.takesCopies(nowUs) || right.takesCopies(nowUs)) {
       return null;
     }
     return left.linked(nowUs) || right.linked(nowUs)

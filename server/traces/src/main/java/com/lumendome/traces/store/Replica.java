@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ final class Replica {
   private static final long STATUS_US = 200_000;
   private static final long SILENT_US = 1_500_000;
   private static final long RESEND_US = 600_000;
+  private static final long NOTES_US = 1_000_000;
 
   /** About 5 MB: at a round trip of 80 ms, several times the fleet's load. */
   static final int MAX_UNCONFIRMED = 4_096;
@@ -58,6 +60,7 @@ final class Replica {
   private long echoedCommit;
   private long echoedUs;
   private long statusDueUs = Long.MIN_VALUE;
+  private long notesDueUs = Long.MIN_VALUE;
 
   /** What the peer had at some moment after this store started. */
   private @Nullable Map<Long, Long> catchUpTarget;
@@ -126,9 +129,12 @@ final class Replica {
   }
 
   /** The streams are sent again from the peer's heads, now with tombstones for those chunks. */
-  void receive(Declined declined) {
-    declined.tombstones().forEach(ledger::add);
-    cursors.clear();
+  void receive(Declined declined, BooleanSupplier makeRoom) {
+    List<Entry> news = declined.tombstones().stream().filter(it -> !ledger.holds(it)).toList();
+    if (news.isEmpty() || makeRoom.getAsBoolean()) {
+      news.forEach(ledger::add);
+      cursors.clear();
+    }
   }
 
   /** Until then, nothing is known of its disk. */
@@ -141,7 +147,7 @@ final class Replica {
     return echoedCommit > 0 && nowUs - echoedUs < SILENT_US && !isForeign();
   }
 
-  /** False if the peer's cluster file gives it another group, in which it may save without us. */
+  /** False if the peer was started in another group, in which it may save without us. */
   boolean agrees() {
     return last.vote().group() == groupHash && !isForeign();
   }
@@ -209,9 +215,9 @@ final class Replica {
     return linked(nowUs) && last.hasRoom() && last.vote().counts() && knowEachOther();
   }
 
-  /** Whether the peer has said since this store's start that it votes in the same group. */
-  boolean vouches() {
-    return echoedCommit > 0 && agrees() && last.vote().counts();
+  /** Whether the peer has said, since this store's start, that this disk belongs to its group. */
+  boolean acceptsUs() {
+    return echoedCommit > 0 && agrees() && knowEachOther();
   }
 
   /** Whether the peer had the entry synced at a moment after this store's given commit. */
@@ -219,18 +225,6 @@ final class Replica {
     return last.echo().incarnation() == ownStream
         && last.echo().commit() >= commit
         && head(position.stream()) >= position.number();
-  }
-
-  /**
-   * Whether the peer had just this store's tombstones synced at a moment after the given commit. A
-   * full store takes no streams, so for it this stands in for {@link #confirms}.
-   */
-  boolean hadSameDeletes(long commit) {
-    return last.echo().incarnation() == ownStream
-        && last.echo().commit() >= commit
-        && agrees()
-        && knowEachOther()
-        && last.vote().deletes() == ledger.deletes().fingerprint();
   }
 
   boolean caughtUpFrom() {
@@ -269,7 +263,11 @@ final class Replica {
 
   /** Call only when everything in the ledger is synced. */
   void feed(long commit, Replica third, long nowUs) {
-    if (!linked(nowUs) || !last.hasRoom()) {
+    if (!linked(nowUs)) {
+      return;
+    }
+    if (!last.hasRoom()) {
+      sendNotes(nowUs);
       return;
     }
     // New uploads have their own allowance, so that a long repair does not delay them.
@@ -316,6 +314,13 @@ final class Replica {
                       clock,
                       config.addressHash(name))));
       peers.send(name, TraceCodec.encode(status));
+    }
+  }
+
+  private void sendNotes(long nowUs) {
+    if (nowUs >= notesDueUs && last.vote().deletes() != ledger.deletes().fingerprint()) {
+      notesDueUs = nowUs + NOTES_US;
+      peers.send(name, TraceCodec.encode(new Declined(ledger.deletes().standingNotes())));
     }
   }
 

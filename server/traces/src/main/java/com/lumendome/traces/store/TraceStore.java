@@ -4,8 +4,8 @@ import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.ControlLog;
 import com.lumendome.traces.Deletes;
-import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.BanSweep;
@@ -32,17 +32,17 @@ import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
-import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,15 +55,14 @@ import org.jspecify.annotations.Nullable;
  * if the second loses its disk instead, the first already has the entry to give back.
  *
  * <p>A store that starts may have an old disk, and so have forgotten a delete. It <em>votes</em>,
- * which is to acknowledge or to confirm, only once its {@link Enrolment} stands. One that began
- * with an empty disk also copies the other groups' deletes first.
+ * which is to acknowledge or to confirm, only once its {@link Enrolment} stands.
  *
- * <p>A delete needs no stream, so full stores can save one: two stores whose tombstones have the
- * same fingerprint both have it.
+ * <p>Deletes come from the control log. One has succeeded once two stores of each group have synced
+ * it, so one of the two that an upload needs always knows of it.
  */
 public final class TraceStore implements PeerMachine {
   /** Follows the id of a peer that must restart before this store can be ready. */
-  public static final String OTHER_GROUP = " runs with a cluster file in which its group is not ";
+  public static final String OTHER_GROUP = " was started with a map in which its group is not ";
 
   private static final long AGES_US = 1_000_000;
 
@@ -72,13 +71,10 @@ public final class TraceStore implements PeerMachine {
   private final Ledger ledger;
   private final Replica left;
   private final Replica right;
-  private final List<String> stores;
-  private final List<String> listedGroups;
+  private final String name;
   private final MapServer maps;
   private final Enrolment enrolment;
-  private final DeleteExchange exchange;
-  private final MembershipCheck membership;
-  private final StoreGroups groups;
+  private final ErasureFollower erasures;
   private final Readiness readiness;
   private final GroupLineage lineage;
   private final PendingWrites pending;
@@ -89,6 +85,8 @@ public final class TraceStore implements PeerMachine {
   /** The heads at the start, until they have their notes. Earlier releases wrote none. */
   private final NavigableMap<Long, Long> unnotedHeads;
 
+  private Set<String> stores = Set.of();
+  private boolean sealed;
   private ClockReading clock = ClockReading.NONE;
   private long agesDueUs = Long.MIN_VALUE;
   private long commit;
@@ -105,27 +103,22 @@ public final class TraceStore implements PeerMachine {
    */
   public TraceStore(
       StoreConfig config,
+      ControlLog log,
       Storage storage,
       ProgressWitness witness,
       Peers peers,
       Executor mapBuilder) {
-    this.groups = new StoreGroups(config.groups());
-    List<String> group = groups.groupOf(config.name());
-    List<String> others = group.stream().filter(name -> !name.equals(config.name())).toList();
+    List<String> others = config.group().stream().filter(it -> !it.equals(config.name())).toList();
+    this.name = config.name();
     this.storage = storage;
     this.peers = peers;
     this.ledger = new Ledger(storage, config.incarnation(), config.mapViewerPrefix());
-    this.enrolment = new Enrolment(config, group, ledger, witness);
+    this.enrolment = new Enrolment(config, ledger, witness);
     this.left = new Replica(others.getFirst(), config, enrolment, ledger, peers);
     this.right = new Replica(others.getLast(), config, enrolment, ledger, peers);
-    this.stores = config.groups().stream().flatMap(List::stream).toList();
-    this.listedGroups = config.groups().stream().map(KnownGroups::name).toList();
-    List<List<String>> otherGroups =
-        config.groups().stream().filter(other -> !other.equals(group)).toList();
-    this.maps = new MapServer(groups.counterpartsOf(config.name()), ledger, peers, mapBuilder);
-    this.exchange = new DeleteExchange(ledger, storage, peers, group, otherGroups);
-    this.membership = new MembershipCheck(otherGroups, peers, config.incarnation());
-    this.readiness = new Readiness(config, ledger, enrolment, exchange, left, right);
+    this.maps = new MapServer(ledger, peers, mapBuilder);
+    this.erasures = new ErasureFollower(log, ledger, storage);
+    this.readiness = new Readiness(enrolment, erasures, left, right);
     this.lineage = new GroupLineage(config, ledger, left, right);
     this.pending = new PendingWrites(ledger, peers);
     this.purge = new Purge(ledger, storage);
@@ -133,7 +126,23 @@ public final class TraceStore implements PeerMachine {
     this.ages = new ChunkAges(config.name(), ledger, storage);
     unnotedHeads = new TreeMap<>(ledger.heads());
     hasRoom = storage.hasRoom();
-    readiness.seekVoucher();
+    useGroups(List.of(config.group()), List.of(config.group()));
+  }
+
+  /**
+   * Takes the groups of the map in force.
+   *
+   * @param open those that are not sealed. If this store is in none, it saves nothing more
+   */
+  public void useGroups(List<List<String>> all, List<List<String>> open) {
+    stores =
+        Stream.concat(all.stream().flatMap(List::stream), Stream.of(left.name(), right.name()))
+            .collect(Collectors.toSet());
+    maps.sampleFrom(new StoreGroups(all).counterpartsOf(name));
+    sealed = open.stream().noneMatch(group -> group.contains(name));
+    if (sealed) {
+      pending.turnAllAway();
+    }
   }
 
   @Override
@@ -147,13 +156,7 @@ public final class TraceStore implements PeerMachine {
         return;
       }
       if (message instanceof Upload upload) {
-        Digest id = Digest.of(bytes);
-        if (!upload.first() || ledger.deletes().refuses(upload.chunk())) {
-          take(from, id, upload.chunk(), nowUs);
-        } else if (!enrolment.stands()
-            || !membership.hold(laterUs -> take(from, id, upload.chunk(), laterUs), nowUs)) {
-          pending.finish(result -> pending.tell(from, id, result), UploadResult.RETRY);
-        }
+        take(from, Digest.of(bytes), upload.chunk(), nowUs);
       } else if (message instanceof MapQuery query) {
         if (readiness.knowsRecentDeletes(nowUs)) {
           maps.receive(from, query, nowUs);
@@ -185,21 +188,20 @@ public final class TraceStore implements PeerMachine {
     boolean squeezesIn = false;
     boolean voted = enrolment.stands();
     try {
-      exchange.write();
-      readiness.seekVoucher();
+      erasures.write();
       if (readiness.caughtUp() || (left.caughtUpFrom() && right.caughtUpFrom())) {
         enrolment.claimId(hasRoom, storage::makeRoomToErase);
-        lineage.draw(hasRoom);
+        lineage.draw(erasures, this::makeRoom);
       }
       ages.compare(peersClocks(nowUs));
       if (nowUs >= agesDueUs) {
         agesDueUs = nowUs + AGES_US;
-        ages.tick(hasRoom, readiness.remembersDeletes(), () -> mayMark(clock.keep()));
+        ages.tick(hasRoom, readiness.isInService(hasRoom), () -> mayMark(clock.keep()));
       }
       if (readiness.caughtUp()
-          && enrolment.isVouchedFor()
+          && enrolment.hasDeletes()
           && !enrolment.done()
-          && exchange.unjoinedGroup().isEmpty()) {
+          && !(maps.hasOtherGroups() && erasures.lacksOldDeletes())) {
         enrolment.advance(storage::makeRoomToErase);
       }
       if (hasRoom && enrolment.stands() && !unnotedHeads.isEmpty()) {
@@ -207,12 +209,15 @@ public final class TraceStore implements PeerMachine {
         ledger.noteLeftOut(head.getKey(), head.getValue());
         unnotedHeads.remove(head.getKey());
       }
-      if (readiness.remembersDeletes()) {
+      if (enrolment.hasDeletes()) {
         banSweep.tick();
       }
       purge.tick(nowUs);
       squeezesIn = lacksLittle() && storage.makeRoomToErase();
-      news = ledger.sync() || voted != enrolment.stands();
+      boolean wrote = ledger.sync();
+      erasures.synced();
+      enrolment.compareWith(erasures);
+      news = wrote || voted != enrolment.stands();
     } catch (WriteFailedException e) {
       recover();
     }
@@ -226,25 +231,11 @@ public final class TraceStore implements PeerMachine {
       left.feed(commit, right, nowUs);
       right.feed(commit, left, nowUs);
     }
-    left.report(
-        commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, right, nowUs);
-    right.report(
-        commit, news, pending.size() > 0, takesStreams, enrolment.stands(), clock, left, nowUs);
+    // With two sealed stores the third saves nothing either, whatever its map says.
+    boolean confirms = enrolment.stands() && !sealed;
+    left.report(commit, news, pending.size() > 0, takesStreams, confirms, clock, right, nowUs);
+    right.report(commit, news, pending.size() > 0, takesStreams, confirms, clock, left, nowUs);
     maps.tick(nowUs);
-    membership.tick(nowUs);
-    exchange.answer();
-    if (ledger.joined()) {
-      Stream<Replica> unfed = hasRoom ? Stream.empty() : Stream.of(left, right);
-      exchange.follow(
-          unfed
-              .filter(peer -> !peer.hadSameDeletes(0) && !peer.isForeign())
-              .map(Replica::name)
-              .toList(),
-          !enrolment.isVouchedFor(),
-          nowUs);
-    } else if (readiness.caughtUp()) {
-      exchange.join(nowUs);
-    }
   }
 
   /** Call before each tick, if traces are to expire. */
@@ -271,12 +262,30 @@ public final class TraceStore implements PeerMachine {
   }
 
   private boolean mayMark(Optional<Duration> keep) {
-    return readiness.remembersDeletes()
+    return readiness.isInService(hasRoom)
         && (hasRoom || (keep.isPresent() && storage.makeRoomToErase()));
   }
 
-  /** Saves a chunk or a tombstone on two stores, and calls {@code done} exactly once. */
-  public void save(Entry entry, Consumer<UploadResult> done, long nowUs) {
+  public boolean isSealed() {
+    return sealed;
+  }
+
+  /** Its disk has every delete of the control log up to this index. */
+  public long erasedThrough() {
+    return erasures.index();
+  }
+
+  /** Tells it the name behind a ban of the log, which spares it a search of its disk. */
+  public void nameBanned(Tombstone viewer) {
+    try {
+      erasures.name(viewer);
+    } catch (WriteFailedException e) {
+      recover();
+    }
+  }
+
+  /** Saves a chunk on two stores, and calls {@code done} exactly once. */
+  public void save(Entry.Chunk entry, Consumer<UploadResult> done, long nowUs) {
     try {
       if (ledger.deletes().refuses(entry)) {
         pending.finish(done, UploadResult.REFUSED);
@@ -294,8 +303,8 @@ public final class TraceStore implements PeerMachine {
   }
 
   /** As {@link #save}, for each of a backup's chunks that crowd maps had left out. */
-  public void saveLeftOut(List<Entry> chunks, Consumer<UploadResult> done, long nowUs) {
-    List<Entry> wanted = chunks.stream().filter(it -> !ledger.deletes().refuses(it)).toList();
+  public void saveLeftOut(List<Entry.Chunk> chunks, Consumer<UploadResult> done, long nowUs) {
+    List<Entry.Chunk> wanted = chunks.stream().filter(it -> !ledger.deletes().refuses(it)).toList();
     boolean takesAll =
         pending.size() + wanted.size() <= PendingWrites.MAX_WAITING
             && wanted.stream().allMatch(this::mayTake);
@@ -307,7 +316,7 @@ public final class TraceStore implements PeerMachine {
     } catch (WriteFailedException e) {
       recover();
     }
-    for (Entry chunk : chunks) {
+    for (Entry.Chunk chunk : chunks) {
       // A failed write may have taken the note with it.
       if (takesAll && failedWrites == failedBefore) {
         save(chunk, done, nowUs);
@@ -335,15 +344,6 @@ public final class TraceStore implements PeerMachine {
     return ledger.lineage();
   }
 
-  public Map<Long, Long> heads() {
-    return Map.copyOf(ledger.heads());
-  }
-
-  /** The node no longer speaks to a store that has left its cluster file. */
-  public void heedOnly(Predicate<String> listed) {
-    membership.heedOnly(listed);
-  }
-
   /** Those of which it holds chunks. */
   public List<Digest> shows() {
     return ledger.shows();
@@ -353,33 +353,14 @@ public final class TraceStore implements PeerMachine {
     return ledger.chunksUnder(tombstone);
   }
 
-  public KnownGroups knownGroups() {
-    return ledger.knownGroups();
-  }
-
-  /** The removed groups that its cluster file lacks too, each with the change that removed it. */
-  public Map<String, Integer> forgottenGroups() {
-    Map<String, Integer> forgotten = ledger.knownGroups().removed();
-    listedGroups.forEach(forgotten::remove);
-    return forgotten;
-  }
-
-  /**
-   * Takes what another group's {@link #forgottenGroups} has for this one, or 0. The store then
-   * votes only if a later change has added its group again, so an old answer does no harm.
-   */
-  public void hearForgotten(int change) {
-    enrolment.hearForgotten(change);
-  }
-
   public StoreHealth health(long nowUs) {
     List<String> silent = readiness.silentPeers(nowUs);
     return new StoreHealth(
         readiness.isCurrent(),
         hasRoom,
         enrolment.stands(),
-        readiness.obstacle(hasRoom, nowUs),
-        ledger.unpurgedDeletes() + exchange.unwrittenDeletes() + (banSweep.isDone() ? 0 : 1),
+        readiness.obstacle(hasRoom, sealed, nowUs),
+        ledger.unpurgedDeletes() + erasures.unwritten() + (banSweep.isDone() ? 0 : 1),
         2 - silent.size(),
         ledger.entries(),
         Math.max(left.behind(), right.behind()),
@@ -414,7 +395,7 @@ public final class TraceStore implements PeerMachine {
     switch (message) {
       case Status status when peer != null -> {
         peer.receive(status, nowUs);
-        lineage.adopt(peer, hasRoom);
+        lineage.adopt(peer, this::makeRoom);
         pending.settle(left, right, nowUs);
       }
       case Forward forward when peer != null -> {
@@ -423,9 +404,7 @@ public final class TraceStore implements PeerMachine {
         }
       }
       case Declined declined when peer != null -> {
-        if (takesStreams) {
-          peer.receive(declined);
-        }
+        peer.receive(declined, this::makeRoom);
       }
       case SampleQuery query -> {
         if (readiness.isCurrent()) {
@@ -433,21 +412,9 @@ public final class TraceStore implements PeerMachine {
         }
       }
       case SampleReply reply -> maps.receive(from, reply);
-      case TombstoneQuery query -> {
-        // A peer asks the third store too. A group that joins takes this list for the whole.
-        if (readiness.caughtUp()
-            || peer != null
-            || (query.joining().isEmpty() && enrolment.isOnDisk() && lineage.isShared())) {
-          exchange.receive(from, query);
-        }
-      }
-      case MembershipQuery query -> {
-        if (!ledger.knownGroups().removed().containsKey(KnownGroups.name(groups.groupOf(from)))) {
+      case TombstoneQuery _ -> {}
+      case MembershipQuery query ->
           peers.send(from, TraceCodec.encode(new MembershipReply(query.number())));
-        }
-      }
-      case MembershipReply reply -> membership.receive(from, reply, nowUs);
-      case TombstoneReply reply -> exchange.receive(from, reply, nowUs);
       default -> badMessages++;
     }
   }
@@ -472,24 +439,25 @@ public final class TraceStore implements PeerMachine {
     return !hasRoom && !readiness.caughtUp() && entries > 0 && entries <= Replica.MAX_UNCONFIRMED;
   }
 
-  private boolean mayTake(Entry entry) {
-    return entry instanceof Entry.Chunk chunk
-        ? hasRoom && enrolment.stands() && isInGeneration(chunk)
-        : readiness.remembersDeletes() && storage.makeRoomToErase();
+  private boolean makeRoom() {
+    return hasRoom || storage.makeRoomToErase();
+  }
+
+  private boolean mayTake(Entry.Chunk chunk) {
+    return hasRoom && !sealed && enrolment.stands() && isInGeneration(chunk);
   }
 
   private boolean isInGeneration(Entry.Chunk chunk) {
     return chunk.generation() == ledger.deletes().generation(chunk.show());
   }
 
-  /** Empty while it may have lost some that it has confirmed. */
-  public Optional<Deletes> deletes() {
-    return readiness.remembersDeletes() ? Optional.of(ledger.deletes()) : Optional.empty();
+  public Deletes deletes() {
+    return ledger.deletes();
   }
 
   /** Whether it is known to hold all that it has confirmed. */
   public boolean isIntact() {
-    return readiness.isCurrent() || readiness.remembersDeletes();
+    return readiness.isCurrent() || readiness.isInService(hasRoom);
   }
 
   /** Unsynced entries may be gone, and their positions used again, so nobody may wait on one. */
@@ -498,7 +466,7 @@ public final class TraceStore implements PeerMachine {
     hasRoom = false;
     takesStreams = false;
     ledger.reload();
-    exchange.startOver();
+    erasures.startOver();
     purge.startOver();
     banSweep.startOver();
     pending.turnAllAway();

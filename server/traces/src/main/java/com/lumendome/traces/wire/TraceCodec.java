@@ -1,10 +1,7 @@
 package com.lumendome.traces.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Utf8;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
@@ -20,7 +17,6 @@ import com.lumendome.traces.wire.TraceMessage.Stamp;
 import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import com.lumendome.traces.wire.TraceMessage.TombstoneQuery;
-import com.lumendome.traces.wire.TraceMessage.TombstoneReply;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import com.lumendome.traces.wire.TraceMessage.Vote;
 import java.nio.BufferUnderflowException;
@@ -37,15 +33,14 @@ import java.util.stream.LongStream;
  * The bytes of a {@link TraceMessage}, big-endian. "..." repeats to the end of the message.
  *
  * <pre>
- * 0x20 Upload          entry | 1 u8, if it is a first one
+ * 0x20 Upload          entry | anything
  * 0x21 Outcome         result u8 | digest 32 ...
  * 0x22 Forward         stream u64 | first number u64 | entry ...
  * 0x23 Status          sent | echo | wants reply u8 | linked u8 | room u8 | (stream u64 | head u64) ... | vote
  * 0x24 MapQuery        window | version u64 | asked us i64
  * 0x26 SampleQuery     window | viewers u32
  * 0x27 SampleReply     window | entry ...
- * 0x28 TombstoneQuery  skip u32 | count u32 | joining, UTF-8
- * 0x29 TombstoneReply  fingerprint u64 | skip u32 | entry ...
+ * 0x28 TombstoneQuery  anything
  * 0x2a Declined        entry ...
  * 0x2b ShowGeneration  show 32 | generation u32
  * 0x2c MapReply        window | version u64 | asked us i64 | (length u16 | map) ...
@@ -72,12 +67,7 @@ public final class TraceCodec {
 
   public static byte[] encode(TraceMessage message) {
     return switch (message) {
-      case Upload m ->
-          join(
-              0x20,
-              _ -> {},
-              List.of(m.chunk().encode(), m.first() ? new byte[] {1} : new byte[0]),
-              Function.identity());
+      case Upload m -> join(0x20, _ -> {}, List.of(m.chunk()), Entry::encode);
       case MembershipQuery m -> fixed(0x2d, out -> out.putLong(m.number()));
       case MembershipReply m -> fixed(0x2e, out -> out.putLong(m.number()));
       case Outcome m ->
@@ -112,18 +102,7 @@ public final class TraceCodec {
                   ByteBuffer.allocate(2 + map.length).putChar((char) map.length).put(map).array());
       case SampleQuery m -> fixed(0x26, out -> put(out, m.window()).putInt(m.viewers()));
       case SampleReply m -> join(0x27, out -> put(out, m.window()), m.chunks(), Entry::encode);
-      case TombstoneQuery m ->
-          join(
-              0x28,
-              out -> out.putInt(m.skip()).putInt(m.count()),
-              List.of(m.joining()),
-              name -> name.getBytes(UTF_8));
-      case TombstoneReply m ->
-          join(
-              0x29,
-              out -> out.putLong(m.fingerprint()).putInt(m.skip()),
-              m.tombstones(),
-              Entry::encode);
+      case TombstoneQuery _ -> fixed(0x28, _ -> {});
     };
   }
 
@@ -132,7 +111,7 @@ public final class TraceCodec {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     try {
       return switch (in.get()) {
-        case 0x20 -> upload(Entry.read(in), in.hasRemaining());
+        case 0x20 -> upload(Entry.read(in));
         case 0x21 -> new Outcome(result(in.get()), rest(in, Digest::read));
         case 0x22 -> new Forward(in.getLong(), in.getLong(), rest(in, Entry::read));
         case 0x23 -> status(in);
@@ -140,8 +119,7 @@ public final class TraceCodec {
 
         case 0x26 -> new SampleQuery(window(in), in.getInt());
         case 0x27 -> new SampleReply(window(in), rest(in, Entry::read));
-        case 0x28 -> new TombstoneQuery(in.getInt(), in.getInt(), Utf8.decode(in));
-        case 0x29 -> new TombstoneReply(in.getLong(), in.getInt(), rest(in, Entry::read));
+        case 0x28 -> new TombstoneQuery();
         case 0x2a -> new Declined(rest(in, Entry::read));
         case 0x2b -> new ShowGeneration(Digest.read(in), ShowDelete.checkGeneration(in.getInt()));
         case 0x2c ->
@@ -203,9 +181,9 @@ public final class TraceCodec {
     };
   }
 
-  private static Upload upload(Entry entry, boolean first) {
+  private static Upload upload(Entry entry) {
     if (entry instanceof Entry.Chunk chunk) {
-      return new Upload(chunk, first);
+      return new Upload(chunk);
     }
     throw new BadInputException("an upload must hold a chunk");
   }

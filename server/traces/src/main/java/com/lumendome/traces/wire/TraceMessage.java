@@ -7,21 +7,12 @@ import java.util.Map;
 
 /** A message to or from a trace store. {@link TraceCodec} draws the bytes. */
 public sealed interface TraceMessage {
-  /**
-   * Site to store: save this chunk. The answer names the SHA-256 of this whole message.
-   *
-   * @param first whether the group has saved nothing for the site since the site started
-   */
-  record Upload(Entry.Chunk chunk, boolean first) implements TraceMessage {
-    public Upload(Entry.Chunk chunk) {
-      this(chunk, false);
-    }
-  }
+  /** Site to store: save this chunk. The answer names the SHA-256 of this whole message. */
+  record Upload(Entry.Chunk chunk) implements TraceMessage {}
 
-  /** Store to a store of another group: does my group still belong to the cluster? */
+  /** A store of 0.6.1 to one of another group. It saves for a new site only once it is answered. */
   record MembershipQuery(long number) implements TraceMessage {}
 
-  /** Yes, to the {@link MembershipQuery} of that number. There is no other answer. */
   record MembershipReply(long number) implements TraceMessage {}
 
   /** Store to site: the same result for each of these uploads. */
@@ -36,7 +27,10 @@ public sealed interface TraceMessage {
   /** Store to peer: consecutive entries of a stream, all synced at the sender. */
   record Forward(long stream, long firstNumber, List<Entry> entries) implements TraceMessage {}
 
-  /** Store to peer: you forwarded chunks that these delete, so they were not taken. */
+  /**
+   * Store to peer: tombstones that no stream will bring. Either they delete chunks that the peer
+   * has forwarded, which were not taken, or the peer's disk is too full for streams.
+   */
   record Declined(List<Entry> tombstones) implements TraceMessage {}
 
   /**
@@ -106,14 +100,6 @@ public sealed interface TraceMessage {
   /** The answer to a {@link SampleQuery}. */
   record SampleReply(MapWindow window, List<Entry> chunks) implements TraceMessage {}
 
-  /**
-   * Store to store: send this part of your list of tombstones.
-   *
-   * @param joining the sender's group, which the receiver must first note on its disk; or empty
-   */
-  record TombstoneQuery(int skip, int count, String joining) implements TraceMessage {}
-
-  /** The answer to a {@link TombstoneQuery}; the fingerprint is that of the whole list. */
-  record TombstoneReply(long fingerprint, int skip, List<Entry> tombstones)
-      implements TraceMessage {}
+  /** A store of 0.6.1 asks for another's deletes. It gets no answer, and needs none to save. */
+  record TombstoneQuery() implements TraceMessage {}
 }

@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
@@ -15,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,7 +39,7 @@ class BackupTest {
             Chunks.of("bob", 0),
             BOB,
             new ShowDelete(Chunks.OTHER_SHOW, 4).tombstone(),
-            ledger.knownGroups().note("a,b,c", true))
+            new DiskClaim("a", 1, 7).note())
         .forEach(ledger::add);
   }
 
@@ -46,8 +49,9 @@ class BackupTest {
 
     Backup backup = Backup.open(folder);
     assertThat(Chunks.ids(backup.chunks(1))).containsExactly(Chunks.id(Chunks.of("ann", 0)));
-    assertThat(backup.deletes())
-        .containsExactlyInAnyOrder(BOB, new ShowDelete(Chunks.OTHER_SHOW, 4).record());
+    assertThat(backup.deletes().entries())
+        .containsExactlyInAnyOrder(
+            BOB, new Entry.Tombstone(BanNote.NO_SHOW, Chunks.OTHER_SHOW + " 4"));
   }
 
   @ParameterizedTest
@@ -89,12 +93,12 @@ class BackupTest {
   void aDamagedLogOfDeletesIsNotTakenForAShorterOne() throws IOException {
     DeleteLog log = new DeleteLog(folder);
     log.add(List.of(BOB));
-    ShowDelete attempt = log.begin(Chunks.SHOW, 0);
-    assertThat(log.begin(Chunks.SHOW, 0).generation()).isEqualTo(attempt.generation() + 1);
-    assertThat(log.finished()).containsExactly(BOB);
+    // An attempt that release 0.6.1 noted, and that may have failed.
+    log.add(List.of(new ShowDelete(Chunks.SHOW, 5).tombstone()));
+    assertThat(log.read().entries()).containsExactly(BOB);
 
     Files.write(folder.resolve(Chunks.id(BOB).toString()), new byte[0]);
-    assertThatThrownBy(log::finished).hasMessageContaining("is damaged");
+    assertThatThrownBy(log::read).hasMessageContaining("is damaged");
   }
 
   @ParameterizedTest
@@ -106,8 +110,8 @@ class BackupTest {
     DeleteLog log = new DeleteLog(folder);
     log.add(List.of(BOB));
 
-    assertThat(Backup.open(folder).deletes()).contains(BOB);
-    assertThat(log.finished()).containsExactly(BOB);
+    assertThat(Backup.open(folder).deletes().entries()).contains(BOB);
+    assertThat(log.read().entries()).containsExactly(BOB);
   }
 
   private synchronized List<Entry> page(byte[] after) {
@@ -115,8 +119,15 @@ class BackupTest {
   }
 
   private void write(StorePages pages) throws IOException {
+    MergedRead read = new MergedRead(GROUPS, pages);
     Backup.write(
-        new MergedRead(GROUPS, pages), Set.of(), null, List.of(), Instant.EPOCH, folder, _ -> {});
+        read,
+        new DeleteList().addHeld(read.deletes()),
+        Erasures.in(new MemoryLog()).summary(),
+        "",
+        Instant.EPOCH,
+        folder,
+        _ -> {});
   }
 
   private void assertRefused() {

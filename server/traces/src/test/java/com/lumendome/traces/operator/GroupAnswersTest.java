@@ -44,6 +44,5 @@ class GroupAnswersTest {
             Duration.ZERO);
 
     assertThat(answers.gaps()).containsExactlyInAnyOrder("a is down", "b is old");
-    assertThat(answers.refusal(404)).isPresent();
   }
 }

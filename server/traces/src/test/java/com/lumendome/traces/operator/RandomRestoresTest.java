@@ -3,14 +3,16 @@ package com.lumendome.traces.operator;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.traces.DeletedViewers;
-import com.lumendome.traces.Deletes;
-import com.lumendome.traces.operator.DeletedShows.Verdict;
-import com.lumendome.traces.wire.DeleteIntent;
-import com.lumendome.traces.wire.Entry;
-import com.lumendome.traces.wire.ShowDelete;
-import java.time.Instant;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.ErasureChange.EraseShow;
+import com.lumendome.node.erasures.ErasureChange.RememberErased;
+import com.lumendome.node.erasures.ErasureChange.RestoreEras;
+import com.lumendome.node.erasures.Erasures;
+import com.lumendome.node.erasures.ShowEras;
+import com.lumendome.traces.operator.Restore.Verdict;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -18,9 +20,14 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A show is deleted over HTTP, backups are made, and all stores lose their disks, in any order. */
+/** A show is deleted, backed up and restored, and the whole cluster is lost, in any order. */
 class RandomRestoresTest {
-  private record Made(Backup.Summary summary, Set<Entry> deletes) {}
+  private static final String ID = SHOW.toString();
+
+  /**
+   * @param chunks each is the step at which it was saved
+   */
+  private record Made(Set<String> eras, Set<Integer> chunks) {}
 
   static LongStream seeds() {
     return LongStream.range(0, Long.getLong("traces.schedules", 100));
@@ -28,44 +35,48 @@ class RandomRestoresTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("seeds")
-  void aShowIsDroppedWithoutAQuestionJustIfItWasDeletedAfterTheBackup(long seed) {
+  void noDeletedChunkComesBackAndAnEraThatNobodyDeletedDoes(long seed) {
     Random random = new Random(seed);
-    Deletes stores = new Deletes();
-    DeletedViewers site = DeletedViewers.NONE;
-    Instant deletedAt = Instant.MIN;
-    List<Made> backups = new ArrayList<>(List.of(backUp(stores, Instant.EPOCH)));
-    for (int step = 1; step < 20; step++) {
-      Instant now = Instant.ofEpochSecond(step);
-      switch (random.nextInt(3)) {
-        case 0 -> stores = new Deletes();
-        case 1 -> backups.add(backUp(stores, now));
-        default -> {
-          ShowDelete delete = new ShowDelete(SHOW, stores.highestGeneration(SHOW) + 1);
-          stores.learn(new DeleteIntent(delete, now).tombstone());
-          stores.learn(delete.tombstone());
-          site = site.and(DeletedViewers.of(stores.all()));
-          deletedAt = now;
+    MemoryLog log = new MemoryLog("first");
+    Set<String> withTheKeys = new HashSet<>();
+    Set<Integer> stored = new HashSet<>();
+    Set<Integer> deleted = new HashSet<>();
+    List<Made> backups = new ArrayList<>(List.of(new Made(erasIn(log).held(), Set.of())));
+    for (int step = 1; step < 40; step++) {
+      stored.add(step);
+      switch (random.nextInt(5)) {
+        case 0 -> {
+          log = new MemoryLog("cluster" + step);
+          stored.clear();
         }
-      }
-      for (Made backup : backups) {
-        Verdict verdict =
-            new DeletedShows(backup.summary(), backup.deletes(), site.ofShows().stream())
-                .judge(stores)
-                .get(SHOW);
-        assertThat(verdict == Verdict.AFTER_THE_BACKUP)
-            .isEqualTo(deletedAt.isAfter(backup.summary().began()));
+        case 1 -> backups.add(new Made(erasIn(log).held(), Set.copyOf(stored)));
+        case 2 -> {
+          new EraseShow(ID, erasIn(log).generation() + 1, "era" + step)
+              .proposeTo(log)
+              .join()
+              .orThrow();
+          withTheKeys.addAll(erasIn(log).erased());
+          deleted.addAll(stored);
+          stored.clear();
+        }
+        default -> {
+          Made backup = backups.get(random.nextInt(backups.size()));
+          new RememberErased(ID, withTheKeys).proposeTo(log).join().orThrow();
+          Verdict verdict = Verdict.of(backup.eras(), erasIn(log));
+          if (verdict == Verdict.RESTORED) {
+            new RestoreEras(ID, backup.eras()).proposeTo(log).join().orThrow();
+            stored.addAll(backup.chunks());
+          }
+          if (Collections.disjoint(backup.eras(), withTheKeys)) {
+            assertThat(verdict).isEqualTo(Verdict.RESTORED);
+          }
+          assertThat(stored).noneMatch(deleted::contains);
+        }
       }
     }
   }
 
-  private static Made backUp(Deletes stores, Instant now) {
-    List<String> intents =
-        stores.all().stream()
-            .filter(it -> DeleteIntent.in(it).isPresent())
-            .map(Entry::viewer)
-            .toList();
-    Set<Entry> deletes = DeleteLog.portable(stores);
-    return new Made(
-        new Backup.Summary(1, now, 1, deletes.size(), 1, intents, null, null, null), deletes);
+  private static ShowEras erasIn(MemoryLog log) {
+    return Erasures.in(log).summary().of(ID);
   }
 }

@@ -207,7 +207,7 @@ class CrowdMapsTest {
   void aWindowThatSeveralSitesWantIsBuiltBeforeThoseOfLoneViewers() {
     List<String> answered = new ArrayList<>();
     Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
-    MapServer maps = new MapServer(List.of(), ledger, (to, _) -> answered.add(to), Runnable::run);
+    MapServer maps = new MapServer(ledger, (to, _) -> answered.add(to), Runnable::run);
     for (int window = 0; window <= 500; window++) {
       maps.receive("s1", new MapQuery(new MapWindow(SHOW, window), 0, 0), 0);
     }

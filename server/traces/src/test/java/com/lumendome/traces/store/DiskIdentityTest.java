@@ -1,18 +1,19 @@
 package com.lumendome.traces.store;
 
+import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +35,7 @@ class DiskIdentityTest {
     group.crash("c");
     assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
     group.crash("b");
+    group.cutFromLog.addAll(List.of("a", "c"));
     group.move("a", "a", oldFolder);
     group.restart("c");
     group.run(2);
@@ -42,6 +44,7 @@ class DiskIdentityTest {
     assertThat(group.health("a").obstacle()).contains("saves nothing until it hears from b");
 
     group.restart("b");
+    group.cutFromLog.clear();
     group.run(2);
     assertThat(group.await(group.saveAt("a", ANN))).isEqualTo(REFUSED);
     assertThat(group.await(group.saveAt("a", BOB))).isEqualTo(SAVED);
@@ -110,7 +113,7 @@ class DiskIdentityTest {
     group.staleAddresses.put("c>a", "a");
     group.move("a", "elsewhere", new MemoryStorage());
     group.run(2);
-    assertThat(group.health("a").obstacle()).contains("the cluster file of c");
+    assertThat(group.health("a").obstacle()).contains("the map of c");
     assertThat(group.result(ANN)).isEqualTo(SAVED);
 
     group.staleAddresses.clear();
@@ -126,6 +129,9 @@ class DiskIdentityTest {
     group.await(group.saveAt("a", new ShowDelete(Chunks.SHOW, 7).tombstone()));
     group.run(1);
     MemoryStorage oldDisk = group.disks.get("c").backup();
+    Ledger ahead = new Ledger(oldDisk, 77, "");
+    ahead.add(new ShowDelete(Chunks.SHOW, FIRST_GENERATION + 7).tombstone());
+    ahead.sync();
     if (ofAnEarlierVersion) {
       oldDisk.write(List.of(new Storage.Change(new byte[] {'o'}, null)));
       oldDisk.sync();
@@ -136,7 +142,9 @@ class DiskIdentityTest {
 
     group.restartWith("c", oldDisk);
     group.run(5);
-    assertThat(group.held("a")).isEqualTo(group.held("b")).containsExactly(Chunks.id(ANN));
+    assertThat(group.held("a"))
+        .isEqualTo(group.held("b"))
+        .containsExactly(Chunks.id(ANN.inGeneration(FIRST_GENERATION)));
     assertThat(group.health("c").obstacle()).contains("rebuilt", "empty folder");
     assertThat(group.result(BOB)).isEqualTo(SAVED);
 
@@ -146,17 +154,16 @@ class DiskIdentityTest {
   }
 
   @Test
-  void storesThatKnowNoGroupDoNotBeginWhileTheKeysNameAnother() {
-    group.lostGroup = Optional.of("x,y,z is missing");
-    group.reboot("a");
-    group.restartWith("b", new MemoryStorage());
-    group.run(2);
-    assertThat(group.await(group.saveAt("b", ANN))).isEqualTo(SAVED);
-
+  void storesThatBeginEmptySaveNothingUntilTheyHaveTheLogsDeletes() {
+    group.await(group.saveAt("a", DELETE_ANN));
+    group.cutFromLog.addAll(Group.ONE.getFirst());
     rebuild();
     assertThat(group.result(BOB)).isEqualTo(RETRY);
     assertThat(group.stores.get("a").read(null, 1 << 20, false)).isEmpty();
-    assertThat(group.health("a").obstacle()).isEqualTo("x,y,z is missing");
+    group.cutFromLog.clear();
+    group.run(1);
+    assertThat(group.await(group.saveAt("a", ANN))).isEqualTo(REFUSED);
+    assertThat(group.result(BOB)).isEqualTo(SAVED);
   }
 
   private void rebuild() {

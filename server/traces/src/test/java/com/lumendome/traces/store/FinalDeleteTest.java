@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.erasures.Ban;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import com.lumendome.traces.wire.NamelessBan;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Status;
 import java.util.HashSet;
@@ -37,6 +38,7 @@ class FinalDeleteTest {
     group.cut.addAll(List.of("a>c", "b>c"));
     assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
     group.crash("b");
+    group.cutFromLog.addAll(List.of("a", "c"));
     group.restartWith("a", disk);
     if (restarts) {
       group.restart("c");
@@ -47,6 +49,7 @@ class FinalDeleteTest {
     assertThat(group.await(group.saveAt("a", CHUNK))).isEqualTo(RETRY);
     assertThat(group.await(group.saveAt("c", CHUNK))).isEqualTo(RETRY);
     group.restart("b");
+    group.cutFromLog.clear();
     group.run(1);
     assertThat(group.result(CHUNK)).isEqualTo(REFUSED);
     assertThat(group.result(Chunks.of("bob", 0))).isEqualTo(SAVED);
@@ -55,10 +58,12 @@ class FinalDeleteTest {
   @Test
   void aBanWithoutANameHoldsAtAStoreThatHasMissedIt() {
     group.cut.addAll(List.of("a>c", "b>c"));
-    assertThat(group.await(group.saveAt("a", NamelessBan.of(DELETE_ANN).note()))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("a", BanNote.of(Ban.of("ann", Tombstone.EVERY_SHOW)))))
+        .isEqualTo(SAVED);
     assertThat(group.await(group.saveAt("b", CHUNK))).isEqualTo(REFUSED);
 
     var upload = group.saveAt("c", CHUNK);
+    group.cutFromLog.add("c");
     group.cut.clear();
     assertThat(group.await(upload)).isEqualTo(REFUSED);
     group.run(1);
@@ -73,7 +78,7 @@ class FinalDeleteTest {
       group.saveAt("a", Chunks.of("v" + i, 0));
     }
     group.run(2);
-    Tombstone ban = NamelessBan.of(new Tombstone(Tombstone.EVERY_SHOW, "v1997")).note();
+    Tombstone ban = BanNote.of(Ban.of("v1997", Tombstone.EVERY_SHOW));
     assertThat(group.await(group.saveAt("a", ban))).isEqualTo(SAVED);
     if (restarted) {
       Group.ONE.getFirst().forEach(group::reboot);
@@ -93,7 +98,7 @@ class FinalDeleteTest {
       }
     }
     Digest last = Chunks.id(Chunks.of("v15999", 0));
-    Tombstone ban = NamelessBan.of(new Tombstone(Tombstone.EVERY_SHOW, "v15999")).note();
+    Tombstone ban = BanNote.of(Ban.of("v15999", Tombstone.EVERY_SHOW));
     assertThat(group.await(group.saveAt("a", ban))).isEqualTo(SAVED);
     group.run(3);
     assertThat(group.held("a")).contains(last);
@@ -116,6 +121,7 @@ class FinalDeleteTest {
   void aChunkThatWasCopiedBeforeTheDeleteIsNotCalledSavedAfterIt() {
     group.saveAt("c", CHUNK);
     group.run(0.5);
+    group.cutFromLog.add("c");
     group.lose = (to, message) -> to.equals("c") && !(TraceCodec.decode(message) instanceof Status);
     assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
 
@@ -141,7 +147,7 @@ class FinalDeleteTest {
     assertThat(group.await(group.saveAt("a", DELETE_ANN))).isEqualTo(SAVED);
     group.run(1.5);
     assertThat(group.held("c")).isEmpty();
-    assertThat(group.health("c").unpurgedDeletes()).isOne();
+    assertThat(group.health("c").unpurgedDeletes()).as("the ban, and its name").isEqualTo(2);
     group.run(2.5);
     assertThat(group.health("c").unpurgedDeletes()).isZero();
   }
@@ -213,5 +219,24 @@ class FinalDeleteTest {
       Group.ONE.getFirst().forEach(other -> group.cut.add(other + ">" + alone));
     }
     assertThat(group.mapAfter(123)).isNull();
+  }
+
+  @Test
+  void aSiteRefusesABannedViewerWithoutAskingAStore() {
+    group.await(group.saveAt("a", DELETE_ANN));
+    Group.ONE.getFirst().forEach(group::crash);
+    assertThat(group.upload(CHUNK)).isCompletedWithValue(REFUSED);
+  }
+
+  @Test
+  void aSearchThatFoundNobodyIsNotRepeatedAtAStart() {
+    for (int i = 0; i < 2_000; i++) {
+      group.saveAt("a", Chunks.of("v" + i, 0));
+    }
+    group.run(2);
+    group.saveAt("a", BanNote.of(Ban.of("nobody", Tombstone.EVERY_SHOW)));
+    group.run(10);
+    group.restart("a");
+    assertThat(group.health("a").unpurgedDeletes()).isZero();
   }
 }

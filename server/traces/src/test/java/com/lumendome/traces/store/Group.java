@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
+import com.lumendome.node.control.MemoryLog;
+import com.lumendome.node.erasures.ErasureChange;
+import com.lumendome.node.erasures.ErasureChange.BanViewers;
+import com.lumendome.node.erasures.ErasureChange.EraseShow;
 import com.lumendome.traces.Chunks;
-import com.lumendome.traces.KnownGroups;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
@@ -14,8 +17,10 @@ import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.MemoryWitness;
 import com.lumendome.traces.disk.ProgressWitness;
 import com.lumendome.traces.operator.MergedRead;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.Entry;
+import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,6 +37,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Trace stores and one site in virtual time, on a network that misbehaves when told to. */
 final class Group {
@@ -52,7 +59,13 @@ final class Group {
   final Map<String, String> staleAddresses = new HashMap<>();
 
   final Map<String, Long> bytesTo = new HashMap<>();
-  Optional<String> lostGroup = Optional.empty();
+
+  /** Nodes that do not hear the control log. Nor does a store that two others cannot reach. */
+  final Set<String> cutFromLog = new HashSet<>();
+
+  /** Whether nodes that start from now on find the log as release 0.6.1 left it. */
+  boolean beforeGate;
+
   TraceRelay relay;
   BiPredicate<String, byte[]> lose = (_, _) -> false;
   double lossShare;
@@ -79,7 +92,27 @@ final class Group {
 
   private final Map<String, Integer> reboots = new HashMap<>();
   private final Map<String, Long> busyUntilUs = new HashMap<>();
+  private final List<Consumer<MemoryLog>> committed = new ArrayList<>();
+  private final Map<String, LogCopy> copies = new HashMap<>();
+  private final List<BooleanSupplier> unconfirmed = new ArrayList<>();
   private long packets;
+
+  /** A node's copy of the control log, which it reads anew at each start. */
+  private final class LogCopy {
+    final MemoryLog log = beforeGate ? new MemoryLog().beforeGate() : new MemoryLog();
+    int changes;
+
+    LogCopy() {
+      log.setCaughtUp(false);
+    }
+
+    void follow() {
+      while (changes < committed.size()) {
+        committed.get(changes++).accept(log);
+      }
+      log.setCaughtUp(true);
+    }
+  }
 
   Group() {
     this(ONE, "", 1);
@@ -94,8 +127,23 @@ final class Group {
   /** Restarts every node with a new list of groups. */
   void regroup(List<List<String>> groups) {
     groups.forEach(group -> group.forEach(store -> restart(store, groups)));
-    relay = new TraceRelay(groups, peersOf("site"));
+    restartSite(groups);
     run(1);
+  }
+
+  void restartSite(List<List<String>> groups) {
+    relay = new TraceRelay(groups, peersOf("site"));
+    relay.follow(newCopy("site"));
+  }
+
+  private MemoryLog newCopy(String node) {
+    LogCopy copy = new LogCopy();
+    copies.put(node, copy);
+    return copy.log;
+  }
+
+  void commit(Consumer<MemoryLog> change) {
+    committed.add(change);
   }
 
   void crash(String store) {
@@ -114,15 +162,17 @@ final class Group {
     var config =
         new StoreConfig(
             store,
-            groups,
+            new StoreGroups(groups).groupOf(store),
             random.nextLong(),
             mapViewerPrefix,
             place,
-            lostGroup,
             id -> Optional.of(staleAddresses.getOrDefault(store + ">" + id, placeOf(id))));
     ProgressWitness witness = witnesses.computeIfAbsent(place, _ -> new MemoryWitness());
-    stores.put(
-        store, new TraceStore(config, disks.get(store), witness, peersOf(store), Runnable::run));
+    TraceStore started =
+        new TraceStore(
+            config, newCopy(store), disks.get(store), witness, peersOf(store), Runnable::run);
+    started.useGroups(groups, groups);
+    stores.put(store, started);
     showClock(store);
   }
 
@@ -185,10 +235,46 @@ final class Group {
     return await(upload(chunk));
   }
 
+  /** A tombstone goes into the log, and counts as saved as {@link #delete} says. */
   CompletableFuture<UploadResult> saveAt(String store, Entry entry) {
     CompletableFuture<UploadResult> result = new CompletableFuture<>();
-    stores.get(store).save(entry, result::complete, nowUs);
+    switch (entry) {
+      case Entry.Chunk chunk -> stores.get(store).save(chunk, result::complete, nowUs);
+      case Entry.Tombstone tombstone ->
+          delete(List.of(new StoreGroups(files.get(store)).groupOf(store)), tombstone, result);
+    }
     return result;
+  }
+
+  /** As the command does: it has succeeded once two stores of each group say so, within 3 s. */
+  void delete(
+      List<List<String>> groups,
+      Entry.Tombstone tombstone,
+      CompletableFuture<UploadResult> result) {
+    ErasureChange change =
+        ShowDelete.in(tombstone)
+            .<ErasureChange>map(
+                it ->
+                    new EraseShow(it.show().toString(), it.generation(), "era" + committed.size()))
+            .orElseGet(
+                () -> new BanViewers(List.of(BanNote.banIn(tombstone).orElseThrow().key()), false));
+    commit(log -> change.proposeTo(log).join().orThrow());
+    long index = 1L + committed.size();
+    long untilUs = nowUs + 3_000_000;
+    Set<String> told = new HashSet<>();
+    unconfirmed.add(
+        () -> {
+          stores.forEach(
+              (name, store) -> {
+                if (!paused.contains(name) && store.erasedThrough() >= index && told.add(name)) {
+                  store.nameBanned(tombstone);
+                }
+              });
+          return groups.stream()
+                  .allMatch(group -> group.stream().filter(told::contains).count() >= 2)
+              ? result.complete(UploadResult.SAVED)
+              : nowUs >= untilUs && result.complete(UploadResult.RETRY);
+        });
   }
 
   UploadResult await(CompletableFuture<UploadResult> result) {
@@ -262,24 +348,15 @@ final class Group {
             }
           });
       relay.tick(nowUs);
-      if (nowUs % 1_000_000 == 0) {
-        stores.keySet().forEach(this::askWhetherForgotten);
-      }
+      copies.forEach(
+          (node, copy) -> {
+            if (!cutFromLog.contains(node)
+                && cut.stream().filter(it -> it.endsWith(">" + node)).count() < 2) {
+              copy.follow();
+            }
+          });
+      unconfirmed.removeIf(BooleanSupplier::getAsBoolean);
     }
-  }
-
-  /** Stands in for the server's HTTP request. */
-  private void askWhetherForgotten(String asker) {
-    List<String> own = new StoreGroups(files.get(asker)).groupOf(asker);
-    files.get(asker).stream()
-        .flatMap(List::stream)
-        .filter(other -> !own.contains(other) && reaches(asker, other) && reaches(other, asker))
-        .map(other -> stores.get(other).forgottenGroups().getOrDefault(KnownGroups.name(own), 0))
-        .forEach(stores.get(asker)::hearForgotten);
-  }
-
-  private boolean reaches(String from, String to) {
-    return stores.containsKey(to) && !paused.contains(to) && !cut.contains(from + ">" + to);
   }
 
   Peers peersOf(String from) {

@@ -1,9 +1,11 @@
 package com.lumendome.traces.store;
 
+import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.Deletes;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -102,7 +104,7 @@ class RandomFaultsTest {
         Set<Digest> covered =
             savedWhenFirstAsked.computeIfAbsent(next, _ -> Set.copyOf(savedSoFar));
         group
-            .saveAt(store, new ShowDelete(Chunks.SHOW, next).tombstone())
+            .saveAt(store, new ShowDelete(Chunks.SHOW, FIRST_GENERATION + next).tombstone())
             .thenAccept(
                 result -> {
                   if (result == UploadResult.SAVED) {
@@ -202,14 +204,18 @@ class RandomFaultsTest {
       List<List<Entry>> reads =
           group.stores.entrySet().stream()
               .filter(store -> !store.getKey().equals(leftOut))
-              .flatMap(store -> store.getValue().read(null, Integer.MAX_VALUE, false).stream())
+              .flatMap(store -> store.getValue().read(null, Integer.MAX_VALUE, true).stream())
               .toList();
       if (reads.size() == 2) {
         var merged = new HashSet<>(Chunks.ids(reads.stream().flatMap(List::stream).toList()));
         assertThat(saved)
             .allMatch(c -> merged.contains(Chunks.id(c)) || maybeDeleted.contains(c.viewer()));
-        assertThat(deleted)
-            .allMatch(v -> merged.contains(Chunks.id(new Tombstone(Tombstone.EVERY_SHOW, v))));
+        Deletes known = new Deletes();
+        reads.stream()
+            .flatMap(List::stream)
+            .filter(Tombstone.class::isInstance)
+            .forEach(it -> known.learn((Tombstone) it));
+        assertThat(deleted).allMatch(v -> known.bans(Chunks.SHOW, v));
         for (List<Entry> read : reads) {
           assertThat(read.stream().filter(Entry.Chunk.class::isInstance))
               .noneMatch(c -> read.contains(new Tombstone(Tombstone.EVERY_SHOW, c.viewer())));

@@ -59,11 +59,13 @@ class RandomMovesAndClocksTest {
         moveToOtherFolder(store, folders);
       }
       others.forEach(group::crash);
+      group.cutFromLog.addAll(STORES);
       group.restart(away);
       group.run(group.random.nextDouble(2));
       String taker = any(List.of(store, away));
       assertThat(group.await(group.saveAt(taker, Chunks.of(delete.viewer(), 0))))
           .isNotEqualTo(SAVED);
+      group.cutFromLog.clear();
       mend();
       Entry.Chunk chunk = Chunks.of("stays", round);
       assertThat(group.result(chunk)).isEqualTo(SAVED);

@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.Chunks.SHOW;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +10,6 @@ import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.server.DeleteRequest;
-import com.lumendome.traces.wire.DeleteIntent;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
@@ -45,12 +45,16 @@ class RandomOperationsTest {
     group = new Group(Group.ONE, "", seed);
     for (int round = 0; round < 3; round++) {
       String alone = any(ABC);
-      ShowDelete failing = announceDelete(ABC);
-      isolate(alone);
-      assertThat(save(alone, failing.tombstone())).isFalse();
-
       List<String> others = ABC.stream().filter(store -> !store.equals(alone)).toList();
-      assertThat(save(any(others), announceDelete(others).tombstone())).isTrue();
+      group.cutFromLog.addAll(others);
+      assertThat(save(alone, new ShowDelete(SHOW, FIRST_GENERATION + 2 * round).tombstone()))
+          .isFalse();
+      isolate(alone);
+      group.cut.removeIf(direction -> !direction.endsWith(">" + alone));
+      group.cutFromLog.clear();
+      assertThat(
+              save(any(others), new ShowDelete(SHOW, FIRST_GENERATION + 2 * round + 1).tombstone()))
+          .isTrue();
       Entry.Chunk later = Chunks.of("later", round);
       group.crash(alone);
       assertThat(IntStream.range(0, 3).anyMatch(_ -> group.result(later) == SAVED)).isTrue();
@@ -112,7 +116,7 @@ class RandomOperationsTest {
       DEF.forEach(group::crash);
       ABC.forEach(store -> group.restart(store, Group.ONE));
       group.run(1);
-      assertThat(save("a", group.stores.get("a").knownGroups().note("d,e,f", false))).isTrue();
+
       assertThat(save(any(ABC), new DeleteRequest(viewer, null).tombstone())).isTrue();
       deleted.add(viewer);
 
@@ -149,6 +153,7 @@ class RandomOperationsTest {
       assertThat(save(any(ABC), chunk)).isTrue();
       group.run(1);
       MemoryStorage oldDisk = group.disks.get(taker).backup();
+      group.cutFromLog.add(behind);
       group.lose = (to, bytes) -> to.equals(behind) && TraceCodec.decode(bytes) instanceof Forward;
       assertThat(save(taker, new DeleteRequest(chunk.viewer(), null).tombstone())).isTrue();
       group.crash(stores.get(2));
@@ -159,6 +164,7 @@ class RandomOperationsTest {
       assertThat(save(behind, chunk)).isFalse();
 
       group.lose = (_, _) -> false;
+      group.cutFromLog.clear();
       group.restart(stores.get(2));
       group.run(3);
       assertThat(ABC).allSatisfy(store -> assertThat(held(store)).isEmpty());
@@ -189,22 +195,8 @@ class RandomOperationsTest {
     }
   }
 
-  /** As the command does: the first generation is drawn at random. */
-  private ShowDelete announceDelete(List<String> stores) {
-    int highest =
-        stores.stream()
-            .mapToInt(it -> group.stores.get(it).deletes().orElseThrow().highestGeneration(SHOW))
-            .max()
-            .orElseThrow();
-    ShowDelete delete =
-        new ShowDelete(SHOW, highest + (highest == 0 ? group.random.nextInt(1, 1_000) : 1));
-    Instant now = Instant.EPOCH.plusSeconds(group.random.nextInt(1_000));
-    assertThat(save(any(stores), new DeleteIntent(delete, now).tombstone())).isTrue();
-    return delete;
-  }
-
   private boolean knowsAnExpiry(String store) {
-    return group.stores.get(store).deletes().orElseThrow().expiries().anyEraser() != null;
+    return group.stores.get(store).deletes().expiries().anyEraser() != null;
   }
 
   private void isolate(String store) {

@@ -178,9 +178,10 @@ class ReplicationTest {
 
   @Test
   void aNewGroupLearnsEveryOldTombstone() {
-    int viewers = 2 * TombstoneCopier.PAGE + 1;
+    int viewers = 2 * ErasureFollower.BANS_A_TICK + 1;
     IntStream.range(0, viewers).forEach(i -> group.saveAt("a", new Tombstone(SHOW, "v" + i)));
     group.run(1);
+    group.cutFromLog.add("site");
     group.regroup(Group.TWO);
     group.run(1);
     var results = IntStream.range(0, viewers).mapToObj(i -> group.upload(Chunks.of("v" + i, 0)));

@@ -1,15 +1,18 @@
 package com.lumendome.traces.store;
 
+import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -17,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The delete of everybody's traces of a show. */
 class ShowDeleteTest {
-  private static final Entry DELETE = new ShowDelete(Chunks.SHOW, 1).tombstone();
+  private static final Entry DELETE = new ShowDelete(Chunks.SHOW, FIRST_GENERATION).tombstone();
   private static final Entry.Chunk OLD = Chunks.of("ann", 0);
   private static final Entry.Chunk LATER = Chunks.of("ann", 1);
 
@@ -32,7 +35,8 @@ class ShowDeleteTest {
     group.run(3);
     for (String store : Group.ONE.getFirst()) {
       assertThat(group.held(store))
-          .containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(LATER.inGeneration(1)));
+          .containsExactlyInAnyOrder(
+              Chunks.id(other), Chunks.id(LATER.inGeneration(FIRST_GENERATION)));
       assertThat(group.health(store).unpurgedDeletes()).isZero();
     }
   }
@@ -44,12 +48,16 @@ class ShowDeleteTest {
     group.cut.addAll(List.of("a>c", "b>c", "c>a", "c>b"));
     assertThat(group.await(group.saveAt("a", DELETE))).isEqualTo(SAVED);
     CompletableFuture<UploadResult> unaware = group.saveAt("c", LATER);
+    group.cutFromLog.add("c");
     group.cut.clear();
     assertThat(group.await(unaware)).isEqualTo(RETRY);
-    assertThat(group.await(group.saveAt("c", LATER.inGeneration(1)))).isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("c", LATER.inGeneration(FIRST_GENERATION))))
+        .isEqualTo(SAVED);
     group.run(1);
     assertThat(Group.ONE.getFirst())
-        .allMatch(store -> group.held(store).equals(List.of(Chunks.id(LATER.inGeneration(1)))));
+        .allMatch(
+            store ->
+                group.held(store).equals(List.of(Chunks.id(LATER.inGeneration(FIRST_GENERATION)))));
   }
 
   @Test
@@ -69,5 +77,39 @@ class ShowDeleteTest {
     assertThat(group.mapAfter(10)).isNull();
     IntStream.range(0, 5).forEach(i -> group.result(Chunks.of("v" + i, 0)));
     assertThat(group.mapAfter(30)).isNotNull();
+  }
+
+  @Test
+  void storesThatAllGoBackEraseAgainBeforeTheyServeAndLoseNothingSavedSince() {
+    group.result(OLD);
+    group.run(1);
+    List<String> all = Group.ONE.getFirst();
+    List<MemoryStorage> copies =
+        all.stream().map(store -> group.disks.get(store).backup()).toList();
+    assertThat(group.await(group.saveAt("a", DELETE))).isEqualTo(SAVED);
+    group.run(1);
+    group.cutFromLog.addAll(all);
+    all.forEach(store -> group.restartWith(store, copies.get(all.indexOf(store))));
+    group.run(5);
+    assertThat(group.await(group.saveAt("a", LATER))).isEqualTo(RETRY);
+    assertThat(group.export(Group.ONE, new HashSet<>())).as("its gaps").isNotEmpty();
+    assertThat(group.health("a").obstacle()).contains("control log");
+    group.cutFromLog.clear();
+    group.run(1);
+    assertThat(group.result(LATER)).isEqualTo(SAVED);
+    group.run(1);
+    assertThat(all)
+        .allMatch(
+            store ->
+                group.held(store).equals(List.of(Chunks.id(LATER.inGeneration(FIRST_GENERATION)))));
+  }
+
+  @Test
+  void aSiteThatMissedItMovesNoUploadPastIt() {
+    group.cutFromLog.add("site");
+    group.await(group.saveAt("a", DELETE));
+    assertThat(group.result(OLD)).isEqualTo(RETRY);
+    assertThat(group.held("a")).isEmpty();
+    assertThat(group.result(LATER)).as("once the stores have told it").isEqualTo(SAVED);
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -26,7 +27,6 @@ class TraceCodecTest {
         new TraceMessage.Outcome(UploadResult.REFUSED, List.of(SHOW, Chunks.OTHER_SHOW)),
         new TraceMessage.Forward(-5, 6, entries),
         new TraceMessage.Declined(entries),
-        new TraceMessage.Upload(Chunks.of("ann", 0), true),
         new TraceMessage.MembershipQuery(7),
         new TraceMessage.MembershipReply(7),
         new TraceMessage.Status(
@@ -56,9 +56,7 @@ class TraceCodecTest {
         new TraceMessage.MapReply(window, 8, 0, List.of(new byte[0], new byte[] {1, 2})),
         new TraceMessage.SampleQuery(window, 48),
         new TraceMessage.SampleReply(window, entries),
-        new TraceMessage.TombstoneQuery(512, 3, ""),
-        new TraceMessage.TombstoneQuery(0, 0, "d,e,f"),
-        new TraceMessage.TombstoneReply(77, 512, entries));
+        new TraceMessage.TombstoneQuery());
   }
 
   @ParameterizedTest
@@ -80,5 +78,13 @@ class TraceCodecTest {
       assertThat(catchThrowable(() -> TraceCodec.decode(bytes)))
           .matches(failure -> failure == null || failure instanceof BadInputException);
     }
+  }
+
+  @Test
+  void theMarkThatASiteOf061AddsToItsFirstUploadsIsPassedOver() {
+    byte[] plain = TraceCodec.encode(new TraceMessage.Upload(Chunks.of("ann", 0)));
+    byte[] first = Arrays.copyOf(plain, plain.length + 1);
+    first[plain.length] = 1;
+    assertThat(TraceCodec.encode(TraceCodec.decode(first))).isEqualTo(plain);
   }
 }

@@ -50,6 +50,7 @@ public final class SocketLink implements ViewerLink {
   private volatile boolean ended; // set by the event loop
   private long messageBytes; // the event loop only
   private volatile Supplier<Optional<Digest>> fallback = Optional::empty;
+  private volatile Optional<Digest> sold = Optional.empty();
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
   // The site's thread only.
@@ -122,6 +123,7 @@ public final class SocketLink implements ViewerLink {
 
   /** Call it before the site gets the link. {@code taken} runs on the event loop. */
   public void offerFallback(Digest show, Runnable taken) {
+    sold = Optional.of(show);
     fallback =
         () -> {
           fallback = Optional::empty;
@@ -133,6 +135,11 @@ public final class SocketLink implements ViewerLink {
   @Override
   public Optional<Digest> fallBack() {
     return fallback.get();
+  }
+
+  @Override
+  public Optional<Digest> sold() {
+    return sold;
   }
 
   /** On the event loop, as are the calls of the listener. */

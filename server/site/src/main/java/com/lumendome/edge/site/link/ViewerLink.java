@@ -44,6 +44,11 @@ public interface ViewerLink {
     return Optional.empty();
   }
 
+  /** The show that the ticket was sold for, if the viewer was given its twin. */
+  default Optional<Digest> sold() {
+    return Optional.empty();
+  }
+
   /** Closes after what has been sent, or soon if that does not drain. */
   void close();
 }

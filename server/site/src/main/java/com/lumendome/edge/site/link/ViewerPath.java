@@ -198,6 +198,10 @@ public final class ViewerPath {
     return lastReading;
   }
 
+  public long sentBytes() {
+    return sentBytes;
+  }
+
   long sentBytesAtReading() {
     return sentBytesAtReading;
   }

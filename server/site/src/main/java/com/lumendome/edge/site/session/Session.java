@@ -26,6 +26,7 @@ import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
+import com.lumendome.traces.UploadFence;
 import com.lumendome.traces.wire.Entry;
 import java.util.List;
 import java.util.Optional;
@@ -66,6 +67,9 @@ public final class Session {
 
   /** It belongs to the connection, and passes on to the session that follows. */
   TokenBucket starts;
+
+  /** So does this. */
+  private UploadFence fence;
 
   /** When to ask for a report, if it has not been welcomed by then. */
   long reportWantedAtUs;
@@ -152,6 +156,7 @@ public final class Session {
     this.residence = Residence.of(hello.can(Ability.STEER));
     this.path = path;
     this.starts = Standbys.startsOfAConnection(nowUs);
+    this.fence = new UploadFence(0);
     this.hedges = hello.can(Ability.HEDGE);
     this.outbox = new BurstBuilder(link, site.budget(), path);
     this.playhead = hello.playhead();
@@ -183,6 +188,7 @@ public final class Session {
     Session following = new Session(viewer, show, latest, link, site, path, nowUs);
     following.pace = pace;
     following.starts = starts;
+    following.fence = fence;
     following.owedNotices = owedNotices;
     following.startToldEarly = startToldEarly;
     following.rested = rested || stream != null;
@@ -294,6 +300,7 @@ public final class Session {
       seat.watchedUntil(isWatched(nowUs) ? playsUntilUs : nowUs);
     }
     clock.report(playhead, report, nowUs);
+    fence.reported(report.receivedBytes());
     path.report(report, nowUs);
     if (stream != null && sought) {
       stream.base.fetchNext(nowUs);
@@ -481,6 +488,29 @@ public final class Session {
 
   public Pose pose() {
     return bid == null ? Pose.FRONT : bid.pose();
+  }
+
+  /**
+   * The show under which its trace is saved: the ticket's, in whichever codec it plays. Two
+   * versions can share a twin, and the delete of one must take its viewers' traces and no others.
+   */
+  public Digest tracedShow() {
+    return link.sold().orElse(show);
+  }
+
+  /** Call when its connection has just opened, with that of its show's traces. */
+  public void uploadFrom(int generation) {
+    fence = new UploadFence(generation);
+  }
+
+  /** See {@link UploadFence#admits}. */
+  public boolean mayUploadIn(int generation) {
+    return fence.admits(generation, path.sentBytes());
+  }
+
+  /** Whether only a new connection can get it past its {@link UploadFence}. */
+  public boolean cannotPassFence() {
+    return hello.can(Ability.STANDBY) || fence.countsNothing();
   }
 
   /** Only a viewer with a place can upload, so one whose trace is unsaved has not finished. */

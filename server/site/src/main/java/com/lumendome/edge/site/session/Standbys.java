@@ -145,7 +145,7 @@ public final class Standbys {
     }
   }
 
-  private void dismiss(Session session, Reason reason, String cause) {
+  public void dismiss(Session session, Reason reason, String cause) {
     session.sayGoodbye(Goodbye.of(reason, cause));
     end(session);
   }
