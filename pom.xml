@@ -16,6 +16,7 @@
     <module>core/testing</module>
     <module>client/player</module>
     <module>client/sample</module>
+    <module>client/web-core</module>
     <module>client/browser</module>
     <module>server/node</module>
     <module>server/auction</module>

@@ -15,7 +15,24 @@
   <properties>
     <esbuild.version>0.25.10</esbuild.version>
     <esbuild>${project.build.directory}/esbuild</esbuild>
+    <sha256.version>0.11.1</sha256.version>
+    <parts>${project.build.directory}/core</parts>
+    <viewer>${project.build.outputDirectory}/viewer</viewer>
   </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-web-core</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>js-sha256</artifactId>
+      <version>${sha256.version}</version>
+    </dependency>
+  </dependencies>
 
   <build>
     <plugins>
@@ -32,7 +49,7 @@
         </dependencies>
         <executions>
           <execution>
-            <phase>process-resources</phase>
+            <phase>compile</phase>
             <goals>
               <goal>run</goal>
             </goals>
@@ -43,10 +60,21 @@
                       classpathref="maven.plugin.classpath"/>
                 </copy>
                 <chmod file="${esbuild}" perm="+x"/>
+                <copy todir="${parts}" flatten="true" overwrite="true">
+                  <javaresource name="compiled-core.js" classpathref="maven.compile.classpath"/>
+                  <javaresource name="META-INF/resources/webjars/js-sha256/${sha256.version}/src/sha256.js"
+                      classpathref="maven.compile.classpath"/>
+                </copy>
+                <exec executable="${esbuild}" dir="${parts}" failonerror="true">
+                  <arg line="compiled-core.js --bundle --format=esm --log-level=error --alias:js-sha256=./sha256.js"/>
+                  <arg line="--external:crypto --external:buffer"/>
+                  <arg value="--banner:js=/*! Holds parts of TeaVM's class library, under the Apache License 2.0. */"/>
+                  <arg value="--outfile=${viewer}/core.js"/>
+                </exec>
                 <exec executable="${esbuild}" failonerror="true">
-                  <arg file="src/main/resources/viewer/app.js"/>
+                  <arg file="${viewer}/app.js"/>
                   <arg line="--bundle --format=esm --minify --log-level=warning"/>
-                  <arg value="--outfile=${project.build.outputDirectory}/viewer/bundle.js"/>
+                  <arg value="--outfile=${viewer}/bundle.js"/>
                 </exec>
               </target>
             </configuration>

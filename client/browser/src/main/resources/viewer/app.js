@@ -5,7 +5,6 @@ import { Display } from './display.js';
 import { byId, fill } from './dom.js';
 import { ViewerError } from './error.js';
 import { showFigures } from './figures.js';
-import { findHome } from './home-search.js';
 import { Look } from './look.js';
 import { recall, remember } from './memory.js';
 import { showMessage } from './messages.js';
@@ -37,18 +36,14 @@ async function start() {
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
   document.body.dataset.state = 'loading';
   document.body.classList.add('waiting');
-  const openedAtMs = performance.now();
   const twin = viewing.twin && (await prefersAv1()) ? viewing.twin : undefined;
-  const home = viewing.routed ? await findHome({ ...viewing, twin }) : {};
-  play({ ...viewing, ...home, twin, openedAtMs }, scene, stadium, new Look(canvas, viewing.gaze), note);
+  play({ ...viewing, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
-/** @param {Viewing & {openedAtMs: number}} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
+/** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
 function play(viewing, scene, stadium, look, note) {
-  const player = new Player(viewing, performance.now());
-  const { playhead, receiver } = player;
-  player.reporter.openedAtMs = viewing.openedAtMs;
-  if (!document.hidden && !playhead.paused) playhead.hasWaitedSince(viewing.openedAtMs);
+  const player = new Player(viewing, document.hidden, performance.now());
+  const { playhead } = player;
   const controls = new Controls(player, look);
   const display = new Display({ player, scene, stadium, look, controls, loudness: viewing.loudness });
   const status = new Status(player, scene);
@@ -56,9 +51,8 @@ function play(viewing, scene, stadium, look, note) {
 
   function tick() {
     const nowMs = performance.now();
-    playhead.advance(nowMs); // A hidden tab's ticks are far apart, and the time since the last was not played.
     // Nobody looks at a hidden tab, so it should neither take a site's link nor add to the trace.
-    playhead.unseen = display.isUnseen;
+    playhead.see(!display.isUnseen, nowMs);
     player.tick(nowMs);
     display.follow(nowMs);
   }
@@ -70,14 +64,14 @@ function play(viewing, scene, stadium, look, note) {
     paused = playhead.paused;
     status.show(nowMs);
     controls.show(nowMs);
-    showFigures(player, look);
+    showFigures(player, look, scene.drawnLevels);
     if (display.playback) fill({ medium: display.playback.description });
   }
 
   // A tab that has stopped must not undo the place or the pass of the one that plays.
   save = () => {
     const progress = { ...player.progress, gaze: look.gaze, loudness: display.playback?.volume?.loudness ?? viewing.loudness };
-    if (receiver.title) note(player.failure ? { unsaved: progress.unsaved, paused: false } : progress);
+    if (player.title) note(player.failure ? { unsaved: progress.unsaved, paused: false } : progress);
     else if (!player.failure) note({ pass: progress.pass });
   };
 
@@ -85,13 +79,14 @@ function play(viewing, scene, stadium, look, note) {
   document.addEventListener('visibilitychange', () => {
     // A page that is reloading must not bid as a hidden one, or its site would keep no place for it.
     setTimeout(tick);
-    playhead.advance(performance.now());
-    playhead.unseen = display.isUnseen;
+    playhead.see(!display.isUnseen, performance.now());
     display.follow(performance.now());
-    player.trace.cut();
     save();
   });
-  addEventListener('pagehide', () => player.reporter.report(true, performance.now()));
+  addEventListener('pagehide', () => {
+    player.prepareToEnd();
+    save();
+  });
   setInterval(tick, TICK_MS);
   setInterval(show, PAGE_MS);
   setInterval(save, REMEMBER_MS);

@@ -2,8 +2,6 @@
 
 /** @typedef {Uint8Array<ArrayBuffer>} Bytes */
 
-const DIGEST_BYTES = 32;
-
 /** Reads fields in order, and throws a RangeError past the end. */
 export class Reader {
   #bytes;
@@ -26,33 +24,10 @@ export class Reader {
     return this.take(size).reduce((value, byte) => value * 256 + byte, 0);
   }
 
-  /** A clock's reading may be negative, or too large for a number. */
-  time() {
-    return new DataView(this.take(8).slice().buffer).getBigInt64(0);
-  }
-
-  digest() {
-    return this.take(DIGEST_BYTES);
-  }
-
   /** @template T @param {number} count @param {() => T} read */
   list(count, read) {
     return Array.from({ length: count }, read);
   }
-
-  rest() {
-    return this.take(this.#bytes.length - this.#at);
-  }
-
-  text() {
-    return utf8(this.take(this.unsigned(2)));
-  }
-}
-
-/** A signed or unsigned field. @param {number} size in bytes @param {number} value */
-export function integer(size, value) {
-  const whole = BigInt(Math.round(value));
-  return Uint8Array.from({ length: size }, (_, i) => Number((whole >> BigInt(8 * (size - 1 - i))) & 0xffn));
 }
 
 /** @param {Bytes[]} parts */
@@ -66,14 +41,14 @@ export function concat(...parts) {
   return joined;
 }
 
-/** @param {number} count */
-export const randomBytes = count => crypto.getRandomValues(new Uint8Array(count));
+/** Java's bytes have a sign. The result is a view of the same memory. @param {Bytes} bytes */
+export const signed = ({ buffer, byteOffset, length }) => new Int8Array(buffer, byteOffset, length);
+
+/** @param {Int8Array<ArrayBuffer>} bytes */
+export const unsigned = ({ buffer, byteOffset, length }) => new Uint8Array(buffer, byteOffset, length);
 
 /** @param {Bytes} bytes */
 export const utf8 = bytes => new TextDecoder().decode(bytes);
-
-/** @param {Bytes} bytes */
-export const hex = bytes => Array.from(bytes, byte => byte.toString(16).padStart(2, '0')).join('');
 
 /** @param {Bytes} bytes */
 export const toBase64Url = bytes =>

@@ -36,11 +36,11 @@ export class Controls {
     if (state !== 'playing' || this.#aiming) this.#usedAtMs = nowMs;
     document.body.classList.toggle('idle', nowMs - this.#usedAtMs >= IDLE_MS);
     byId('advice').hidden = this.#look.hasTurned;
-    byId('play').setAttribute('aria-label', this.#isOver(nowMs) ? 'Replay' : paused ? 'Play' : 'Pause');
-    byId('play').toggleAttribute('disabled', this.#player.isInLobby(nowMs));
+    byId('play').setAttribute('aria-label', this.#isOver ? 'Replay' : paused ? 'Play' : 'Pause');
+    byId('play').toggleAttribute('disabled', this.#player.isInLobby);
     const shownMs = this.#aiming ? bar.valueAsNumber * 1000 : positionMs;
     fill({ time: `${clock(shownMs)} / ${clock(durationMs)}` });
-    bar.disabled = !Number.isFinite(durationMs) || this.#player.showing.leads(nowMs);
+    bar.disabled = !Number.isFinite(durationMs) || this.#player.status.ledByShowing;
     if (!Number.isFinite(durationMs)) return;
     bar.max = String(durationMs / 1000);
     if (!this.#aiming) bar.valueAsNumber = positionMs / 1000;
@@ -51,15 +51,15 @@ export class Controls {
 
   toggle() {
     const { playhead } = this.#player;
-    const ended = this.#isOver(performance.now());
-    if (ended) this.#player.seek(0, performance.now());
-    playhead.paused = !ended && !playhead.paused && !this.#player.isInLobby(performance.now());
+    const ended = this.#isOver;
+    if (ended) playhead.seek(0, performance.now());
+    playhead.pause(!ended && !playhead.paused && !this.#player.isInLobby, performance.now());
   }
 
-  /** A corrected clock may end a showing whose start the viewer still waits for. @param {number} nowMs */
-  #isOver(nowMs) {
-    const { playhead, showing } = this.#player;
-    return playhead.state === 'ended' || (playhead.state === 'held' && showing.isOver(nowMs));
+  /** A corrected clock may end a showing whose start the viewer still waits for. */
+  get #isOver() {
+    const { playhead, status } = this.#player;
+    return playhead.state === 'ended' || (playhead.state === 'held' && status.showingOver);
   }
 
   #connectButtons() {
@@ -87,7 +87,7 @@ export class Controls {
     });
     for (const release of ['change', 'pointerup', 'pointercancel', 'blur']) {
       bar.addEventListener(release, () => {
-        if (release === 'change' && !cancelled) this.#player.seek(bar.valueAsNumber * 1000, performance.now());
+        if (release === 'change' && !cancelled) this.#player.playhead.seek(bar.valueAsNumber * 1000, performance.now());
         cancelled = release === 'pointercancel';
         this.#aiming = false;
       });
@@ -98,7 +98,7 @@ export class Controls {
       const stepMs = SEEK_KEYS_MS[event.key];
       if (stepMs === undefined || event.altKey || event.metaKey) return;
       event.preventDefault();
-      this.#player.seek(this.#player.playhead.positionMs + stepMs, performance.now());
+      this.#player.playhead.seek(this.#player.playhead.positionMs + stepMs, performance.now());
     });
   }
 

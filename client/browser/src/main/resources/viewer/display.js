@@ -31,7 +31,7 @@ export class Display {
       requestAnimationFrame(draw);
       if (this.#headset.isOn || player.failure) return;
       this.#beforeDraw();
-      scene.draw(look.rays, figuresAreOpen() ? player.buffer.levels(player.playhead.segment) : undefined);
+      scene.draw(look.rays, figuresAreOpen());
     };
     draw();
   }
@@ -43,14 +43,14 @@ export class Display {
   /** Decoders and sound must keep up even when frames are drawn seldom. @param {number} nowMs to which the playhead has been advanced */
   follow(nowMs) {
     const { player, stadium, look } = this.#parts;
-    const { playhead, buffer, receiver } = player;
+    const { playhead, buffer, video } = player;
     if (player.failure) {
       this.playback?.sound?.stop();
       this.#headset.leave(); // The reason is on the page.
-    } else if (receiver.video) {
-      this.#opening ??= this.#open(receiver.video);
+    } else if (video) {
+      this.#opening ??= this.#open(video);
       this.playback?.follow(playhead, look, nowMs);
-      if (this.playback) player.bidder.limit.mostTiles = this.playback.film.mostTiles;
+      if (this.playback) player.limitTiles(this.playback.film.mostTiles);
       player.stop(this.playback?.film.failure);
     } else {
       stadium.levels = buffer.levels(playhead.segment) ?? stadium.levels;
@@ -58,8 +58,8 @@ export class Display {
   }
 
   #beforeDraw() {
-    const [{ player, look }, nowMs] = [this.#parts, performance.now()];
-    player.observe(look.gaze, look.lens, nowMs);
+    const [{ player, scene, look }, nowMs] = [this.#parts, performance.now()];
+    player.observe(look.gaze, look.lens, scene.drawnLevels, nowMs);
     this.follow(nowMs);
   }
 

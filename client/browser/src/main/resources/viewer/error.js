@@ -21,7 +21,7 @@ const TICKET_CAUSES = [
   [/cancelled/, 'showing-cancelled'],
 ];
 
-/** @param {'bad-ticket' | 'bad-message' | 'unknown-show'} reason a goodbye's @param {string} cause */
+/** @param {'full' | 'bad-ticket' | 'bad-message' | 'unknown-show'} reason a goodbye's @param {string} cause */
 export function refusal(reason, cause) {
   const kind = reason === 'bad-ticket' ? TICKET_CAUSES.find(([words]) => words.test(cause))?.[1] : undefined;
   return new ViewerError(kind ?? reason, cause);

@@ -1,7 +1,7 @@
 // The panel of figures, and the map of the sphere.
 
+import { WebView } from './core.js';
 import { byId, fill } from './dom.js';
-import { BlurredView } from './predict/view.js';
 import { LEVEL_COLORS } from './scene.js';
 import { TILES, tileAt } from './sphere.js';
 
@@ -38,13 +38,12 @@ byId('show-figures').addEventListener('click', () => {
   byId('show-figures').setAttribute('aria-expanded', String(figuresAreOpen()));
 });
 
-/** @param {Player} player @param {Look} look */
-export function showFigures(player, { gaze, lens }) {
-  const { playhead, buffer, trace, failover, meter } = player;
-  const { trouble, renewals } = player.receiver;
-  const connection = failover.playing;
-  const levels = buffer.levels(playhead.segment);
-  const inView = BlurredView.STANDARD.through(lens).shares(gaze.yaw, gaze.pitch);
+/** @param {Player} player @param {Look} look @param {Uint8Array} drawnLevels */
+export function showFigures(player, { gaze, lens }, drawnLevels) {
+  const { playhead, buffer, trace, status, trouble, renewals } = player;
+  const { site, lostChunks } = status;
+  const levels = buffer.base(playhead.segment) && drawnLevels;
+  const inView = WebView.shares(gaze, lens);
   const centre = tileAt(gaze);
   for (const [tile, cell] of mapCells.entries()) {
     showLevel(cell, levels?.[tile]);
@@ -57,15 +56,15 @@ export function showFigures(player, { gaze, lens }) {
   fill({
     level: levels ? inView.reduce((sum, share, tile) => sum + share * levels[tile], 0).toFixed(1) : '–',
     buffer: `${(playhead.bufferedMs / 1000).toFixed(1)} s`,
-    site: connection ? `${connection.site}${connection.address === failover.sites.home ? '' : ' (away)'}` : '–',
-    link: mbps(meter.rate),
-    'round-trip': meter.roundTripMs ? `${Math.round(meter.roundTripMs)} ms` : '–',
+    site: site ? `${site}${status.address === status.home ? '' : ' (away)'}` : '–',
+    link: mbps(status.linkRate),
+    'round-trip': status.roundTripMs ? `${Math.max(1, Math.round(status.roundTripMs))} ms` : '–',
     checked: buffer.checkedTiles,
-    refused: buffer.refusedTiles,
-    stalls: playhead.stalls,
-    moves: Math.max(0, failover.moves),
-    saved: `${trace.saved} of ${trace.made}${trace.lost ? `, ${trace.lost} lost` : ''}`,
+    refused: status.rejected,
+    stalls: status.stalls,
+    moves: status.moves,
+    saved: `${trace.saved} of ${trace.saved + trace.waiting + lostChunks}${lostChunks ? `, ${lostChunks} lost` : ''}`,
     renewals,
-    trouble: trouble ? `A site was left. ${trouble.message}` : '',
+    trouble: trouble ? `A site was not believed: ${trouble.message}.` : '',
   });
 }

@@ -31,6 +31,7 @@ export function isSafeAddress(address) {
 function claims(ticket) {
   try {
     const { sub, show, twin, showing, nbf, start_ms: startMs } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    if (![show, twin ?? show].every(id => /^[0-9a-f]{64}$/.test(id))) throw new Error('no show');
     return { viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');

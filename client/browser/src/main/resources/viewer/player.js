@@ -1,214 +1,171 @@
-import { PartialBase } from './assembly.js';
-import { Bidder } from './bidder.js';
 import { MediaBuffer } from './buffer.js';
-import { toBase64Url } from './bytes.js';
-import { Connection } from './connection.js';
-import { Dialer } from './dialer.js';
-import { encodeHeldTiles, encodeHello } from './encode.js';
-import { ViewerError } from './error.js';
-import { Reporter } from './experience.js';
-import { Deadline } from './failover/deadline.js';
-import { Failover } from './failover/failover.js';
-import { uploadLast } from './last-upload.js';
-import { LinkMeter } from './meter.js';
-import { Playhead, SEGMENT_MS } from './playhead.js';
-import { Predictor } from './predict/predictor.js';
-import { Receiver } from './receiver.js';
-import { ShowingClock } from './showing.js';
+import { signed, unsigned } from './bytes.js';
+import { WebPlayer } from './core.js';
+import { refusal, ViewerError } from './error.js';
+import { Playhead } from './playhead.js';
+import { Sockets } from './sockets.js';
 import { Trace } from './trace.js';
 
-/** @import { Opening } from './connection.js' */
+/** @import { Bytes } from './bytes.js' */
+/** @import { WebHost } from './core.js' */
 /** @import { Viewing } from './memory.js' */
 /** @import { Lens, Pose } from './sphere.js' */
 
 /** After a longer gap between ticks, the page was held up, and what the sites have said meanwhile may be unread. */
 const HELD_UP_MS = 300;
-
 /** Several ticks have been missed. A hidden page's timers may fire only once a minute, but its sockets are not held back. */
 const ASLEEP_MS = 100;
-
 /** What a site has said or done explains a wait for this long. */
 const EXPLAINS_MS = 5000;
+/** For so long, a page that has stopped by itself tries to send its last report and the rest of its trace. */
+const LEAVING_MS = 5000;
+const SLOWNESSES = { 'short-of-cpu': 'is short of CPU', 'no-source': 'cannot reach the origins', 'sources-crowded': 'waits for busy origins' };
 
-/** One sitting: it joins the parts, and knows nothing of the page. */
+/** One sitting. It gives the Java player its sockets and its time, and keeps what that has found for the page. */
 export class Player {
   buffer = new MediaBuffer();
-  partial = new PartialBase(this.buffer);
-  meter = new LinkMeter();
-  predictor = new Predictor();
-  bidder = new Bidder(this.meter, this.predictor);
-  #dialer = new Dialer();
-  #abilities;
-  #tickedAtMs;
+  trace = new Trace();
+  title = '';
+  renewals = 0;
+  /** A synthetic show has none. @type {import('./video/format.js').VideoFormat | undefined} */
+  video;
+  /** Why play has stopped for good. @type {ViewerError | undefined} */
+  failure;
+  /** The last false thing that a site sent. @type {ViewerError | undefined} */
+  trouble;
+  /** What a site last said or did that may explain a wait. @type {{error: ViewerError, atMs: number} | undefined} */
+  #setback;
+  #closeAtMs = Infinity;
   #skipped = false;
-  #rested = false;
+  #tickedAtMs;
+  #pass;
+  #core;
 
-  /** As it was when the last frame was drawn. @type {Pose} */
-  #gaze;
-
-  /** @param {Viewing} viewing @param {number} nowMs */
-  constructor({ show, twin, pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing, routed, positionMs, paused = false, gaze }, nowMs) {
-    this.#gaze = gaze;
+  /** @param {Viewing} viewing @param {boolean} unseen @param {number} nowMs */
+  constructor({ show, twin = '', pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing = false, routed = false, positionMs, paused = false }, unseen, nowMs) {
+    const sockets = new Sockets({
+      heard: (socket, bytes) => {
+        const atMs = performance.now();
+        this.#core.receive(socket, bytes, atMs);
+        if (atMs - this.#tickedAtMs >= ASLEEP_MS) this.tick(atMs);
+      },
+      ended: socket => this.#core.closed(socket, performance.now()),
+    });
+    const setup = { pass, show, twin, sites, refuges, heardOf, lastSite, inShowing, routed, positionMs };
+    this.#core = new WebPlayer(setup, this.#host(sockets, twin !== ''), nowMs);
     this.#tickedAtMs = nowMs;
-    this.trace = new Trace(unsaved);
-    this.playhead = new Playhead(this.buffer, positionMs, nowMs);
-    this.playhead.paused = paused;
-    this.playhead.startUntold = this.playhead.unsteered = inShowing ?? false;
-    this.#abilities = [...(inShowing ? ['showing'] : []), ...(routed ? ['routed'] : [])];
-    this.showing = new ShowingClock(this.playhead);
-    this.deadline = new Deadline(this.meter, this.partial, nowMs);
-    this.failover = new Failover(sites, this, this.deadline, refuges);
-    for (const address of heardOf) this.failover.sites.knows(address);
-    this.failover.sites.returnTo(lastSite);
-    this.receiver = new Receiver(this, { show, twin }, pass);
-    this.reporter = new Reporter(this, nowMs);
+    this.#pass = pass;
+    this.trace.restore(unsaved, chunk => this.#core.restore(signed(chunk)));
+    this.playhead = new Playhead(this.#core, nowMs);
+    this.playhead.see(!unseen, nowMs);
+    if (paused) this.playhead.pause(true, nowMs);
   }
 
-  /** Why play has stopped for good. */
-  get failure() {
-    const { verdict } = this.failover;
-    return verdict?.kind === 'unknown-show' && this.receiver.playsTwin ? new ViewerError('av1-withdrawn', verdict.message) : verdict;
+  get status() {
+    return this.playhead.status;
   }
 
-  /** @param {number} nowMs */
-  isInLobby(nowMs) {
-    return !this.failure && this.receiver.title !== '' && this.showing.positionMs(nowMs) < 0;
+  get isInLobby() {
+    return !this.failure && this.title !== '' && this.status.untilStartMs > 0;
+  }
+
+  /** Whether some site has welcomed the player, and still speaks. */
+  get isServed() {
+    return this.status.holdup[0] === 'served';
   }
 
   /** What a later sitting needs to go on from here. After the end, it begins again. */
   get progress() {
     const { state, positionMs, paused } = this.playhead;
-    return {
-      pass: this.receiver.pass,
-      heardOf: this.failover.sites.addresses,
-      lastSite: this.failover.playing?.address ?? '',
-      unsaved: this.trace.unsaved,
-      positionMs: state === 'ended' ? 0 : Math.floor(positionMs),
-      paused,
-    };
+    const { pass, heardOf, address } = this.status;
+    return { pass, heardOf, lastSite: address, unsaved: this.trace.unsaved, positionMs: state === 'ended' ? 0 : Math.floor(positionMs), paused };
   }
 
   /** The likeliest reason that base layer is missing. @param {boolean} online @param {number} nowMs */
   whyWaiting(online, nowMs) {
-    const { setback } = this.receiver;
-    const serving = this.failover.serving(nowMs);
-    const slowed = serving.find(it => it.pace.slowness !== 'NONE');
+    const [reached, site, slowness] = this.status.holdup;
     if (!online) return new ViewerError('offline', 'The device has no network.');
-    if (slowed) return new ViewerError('site-slow', `${slowed.site} ${slowed.pace.slowness === 'NO_SOURCE' ? 'cannot reach the origins' : slowed.pace.slowness === 'SHORT_OF_CPU' ? 'is short of CPU' : 'waits for busy origins'}.`);
-    const waitedAt = this.failover.connections.all.find(it => it.state === 'asked' && !it.media && !this.deadline.isSilent(it));
-    if (setback && nowMs - setback.atMs < EXPLAINS_MS) return setback.error;
-    if (serving.length > 0) return new ViewerError('slow', `The base layer from ${serving[0].site} is late.`);
-    if (waitedAt) return new ViewerError('site-slow', `${waitedAt.address} does not have the show yet.`);
+    if (slowness !== 'none') return new ViewerError('site-slow', `${site} ${SLOWNESSES[slowness]}.`);
+    if (this.#setback && nowMs - this.#setback.atMs < EXPLAINS_MS) return this.#setback.error;
+    if (reached === 'served') return new ViewerError('slow', `The base layer from ${site} is late.`);
+    if (reached === 'unwelcomed') return new ViewerError('site-slow', `${site} does not have the show yet.`);
     // A page is not told why a connection failed.
     return new ViewerError('unreachable', 'No site answers. A certificate that this browser does not trust looks the same.');
   }
 
   /** @param {ViewerError | undefined} reason why play must stop for good, if it must */
   stop(reason) {
-    this.failover.verdict ??= reason;
+    if (this.failure || !reason) return;
+    this.failure = reason;
+    this.#closeAtMs = performance.now() + LEAVING_MS;
+    this.#core.leave(performance.now());
   }
 
-  /** Poses come with frames. Read on a timer of another period, a steady turn would seem to jerk. @param {Pose} gaze @param {Lens} lens @param {number} nowMs */
-  observe(gaze, lens, nowMs) {
-    this.#gaze = gaze;
-    this.playhead.advance(nowMs);
-    this.predictor.observe(gaze, lens, this.playhead.positionMs, nowMs);
+  /**
+   * Poses come with frames. Read on a timer of another period, a steady turn would seem to jerk.
+   * @param {Pose} gaze @param {Lens} lens @param {Bytes} drawnLevels of each tile on screen @param {number} nowMs
+   */
+  observe(gaze, lens, drawnLevels, nowMs) {
+    this.#turn(nowMs, () => this.#core.pose(gaze, lens, signed(drawnLevels), nowMs));
   }
 
   /** @param {number} nowMs */
   tick(nowMs) {
-    const { playhead, trace, failover } = this;
-    if (this.failure) {
-      trace.cut();
-      if (!playhead.stopped && failover.supersededAt) uploadLast(trace, [failover.supersededAt, ...failover.sites.addresses], this.receiver.pass, this.#codecs);
-      playhead.stopped = true;
-      return failover.connections.close(...failover.connections.all);
-    }
-    playhead.siteIsShortOfCpu = failover.playing?.isStrained ?? false;
-    playhead.paused &&= !this.isInLobby(nowMs); // The show starts for everybody.
-    playhead.advance(nowMs);
-    const jump = this.showing.steer(nowMs);
-    if (jump) {
-      playhead.jump(jump.toMs, jump.atMs);
-      this.#moved(nowMs);
-    }
-    if (this.#rested && !playhead.resting) failover.rivalry.resumed();
-    this.#rested = playhead.resting;
-    if (playhead.state === 'playing') trace.record(playhead.positionMs, this.#gaze);
-    else trace.cut();
+    this.#turn(nowMs, () => this.#core.tick(nowMs));
+    if (this.playhead.paused && this.isInLobby) this.playhead.pause(false, nowMs); // The show starts for everybody.
+    if (this.#closeAtMs < Infinity && (this.status.done || nowMs >= this.#closeAtMs)) this.#core.close();
+  }
 
-    const complete = this.buffer.baseFrom * SEGMENT_MS >= playhead.durationMs;
-    this.deadline.tick(complete ? Infinity : playhead.bufferedMs + Math.max(0, playhead.report(nowMs).waitMs), nowMs);
-    this.#skipped = !this.#skipped && nowMs - this.#tickedAtMs > HELD_UP_MS && failover.playing !== undefined;
+  /** @param {number} count that the decoders can play at once */
+  limitTiles(count) {
+    this.#core.limitTiles(count);
+  }
+
+  /** The page may get no other turn. */
+  prepareToEnd() {
+    this.#core.prepareToEnd(performance.now());
+  }
+
+  /** @param {number} nowMs @param {() => void} decide */
+  #turn(nowMs, decide) {
+    this.#skipped = !this.#skipped && nowMs - this.#tickedAtMs > HELD_UP_MS && this.status.site !== '' && !this.playhead.unseen;
     this.#tickedAtMs = nowMs;
-    if (!this.#skipped) this.#choose(nowMs);
-    for (const connection of failover.connections.all.filter(it => it.media)) {
-      connection.delivered ||= complete;
-      if (connection === failover.playing) {
-        this.bidder.bidIfDue(connection, playhead, this.#gaze, nowMs);
-        trace.upload(connection, nowMs);
-      } else {
-        this.bidder.wantIfDue(connection, playhead, nowMs);
-      }
-    }
-    this.reporter.tick(this.#gaze, nowMs);
-    failover.content = playhead.resting && (complete || playhead.bufferedMs > 0) && trace.isSaved;
-    if (!this.#skipped) failover.search(nowMs);
+    if (!this.#skipped) decide();
+    this.playhead.advance(nowMs);
+    this.buffer.moveTo(this.playhead.segment);
+    if (this.status.pass !== this.#pass) this.renewals++;
+    this.#pass = this.status.pass;
   }
 
-  /** @param {number} positionMs @param {number} nowMs */
-  seek(positionMs, nowMs) {
-    if (this.showing.leads(nowMs)) return;
-    this.playhead.seek(positionMs, nowMs);
-    this.#moved(nowMs);
-  }
-
-  /** @param {number} nowMs */
-  #moved(nowMs) {
-    this.trace.cut();
-    this.deadline.sought(nowMs);
-    this.failover.rivalry.displaced = false;
-  }
-
-  /** @param {number} counter @param {number} need @param {string[]} can @returns {Opening} */
-  hello(counter, need, can) {
-    const playhead = this.playhead.report(performance.now());
-    return { counter, need, can: [...can, ...this.#abilities, 'report', 'wait', 'refuges', 'queue', 'crowded', 'padding'], playhead, bytes: encodeHello(counter, need, playhead, this.meter.report(this.partial.heldBytes)) };
-  }
-
-  /** @param {string} address @param {Opening} hello @returns {Connection} */
-  dial(address, hello) {
-    const connection = new Connection(address, hello, performance.now());
-    const { signal } = connection;
-    const ended = () => {
-      if (connection.closed) return;
-      this.failover.failed(connection, performance.now());
-      this.tick(performance.now());
+  /** @param {Sockets} sockets @param {boolean} prefersAv1 @returns {WebHost} */
+  #host(sockets, prefersAv1) {
+    const setBack = (/** @type {ViewerError} */ error) => {
+      this.#setback = { error, atMs: performance.now() };
     };
-    const heard = (/** @type {MessageEvent} */ { data }) => {
-      const nowMs = performance.now();
-      if (this.receiver.take(connection, new Uint8Array(data), nowMs) || nowMs - this.#tickedAtMs >= ASLEEP_MS) this.tick(performance.now());
+    return {
+      dial: (socket, address, ticket, target) => sockets.dial(socket, address, ticket, target),
+      send: (socket, message) => sockets.send(socket, unsigned(message)),
+      hangUp: socket => sockets.close(socket),
+      welcomed: (title, durationMs, video) => {
+        this.title = title;
+        this.playhead.durationMs = durationMs;
+        this.video ??= video ?? undefined;
+      },
+      baseReady: (segment, bytes) => this.buffer.addBase(segment, unsigned(bytes)),
+      tileReady: (segment, tile, level, bytes) => this.buffer.addTile(segment, tile, level, unsigned(bytes)),
+      dismissed: (reason, cause) => (reason === 'full' || reason === 'bad-ticket') && setBack(refusal(reason, cause)),
+      distrusted: (kind, cause) => {
+        // Only a newer release can have made a show whose manifest or video is not known.
+        this.trouble = new ViewerError(/is not known/.test(cause) ? 'unsupported' : kind, cause);
+        setBack(this.trouble);
+      },
+      chunkQueued: (key, bytes) => this.trace.queued(key, unsigned(bytes)),
+      chunkSettled: (key, saved) => this.trace.settled(key, saved),
+      failed: (reason, cause) => {
+        if (reason === 'superseded') this.failure = new ViewerError('watching-elsewhere', cause);
+        else if (reason === 'unknown-show' && prefersAv1 && this.video?.codec === 'AV1') this.failure = new ViewerError('av1-withdrawn', cause);
+        else this.failure = refusal(reason, cause);
+      },
     };
-    const can = [...hello.can, ...this.#codecs].join();
-    const query = new URLSearchParams({ ticket: this.receiver.pass, hello: toBase64Url(hello.bytes), can });
-    this.#dialer.open(new URL(`/v1/play?${query}`, address), signal).then(socket => {
-      connection.socket = socket;
-      socket.addEventListener('message', heard, { signal });
-      socket.addEventListener('close', ended);
-    }, ended);
-    return connection;
-  }
-
-  get #codecs() {
-    return this.receiver.prefersAv1 ? ['av1'] : [];
-  }
-
-  /** @param {number} nowMs */
-  #choose(nowMs) {
-    const { moves } = this.failover;
-    this.failover.choose(nowMs);
-    const { playing } = this.failover;
-    if (!playing || this.failover.moves === moves) return;
-    if (playing.invited) playing.send(encodeHeldTiles(this.playhead.segment, segment => this.buffer.levels(segment)));
   }
 }

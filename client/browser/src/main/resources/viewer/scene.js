@@ -5,6 +5,7 @@ import { COLUMNS, ROWS, TILES } from './sphere.js';
  * @typedef {object} Surface what the sphere shows
  * @property {string} shader GLSL that defines `vec3 picture(vec2 place, vec2 cell, float detail)`, where a tile is a unit square. `eye` is 1 for a right eye, and else 0
  * @property {string[]} samplers its uniforms, by texture unit
+ * @property {Uint8Array<ArrayBuffer>} drawnLevels of each tile, as of the last update
  * @property {(gl: WebGL2RenderingContext) => WebGLTexture[]} prepare makes its textures
  * @property {(gl: WebGL2RenderingContext) => Uint8Array | undefined} update refills them, and returns each tile's detail if the picture has changed
  */
@@ -101,6 +102,11 @@ export class Scene {
     return this.gl.isContextLost();
   }
 
+  /** Each tile's level on screen. A tile that has arrived, and was not decoded in time, has 0. */
+  get drawnLevels() {
+    return this.#surface.drawnLevels;
+  }
+
   /** @param {Surface} surface */
   show(surface) {
     this.#surface = surface;
@@ -109,18 +115,18 @@ export class Scene {
     this.#prepare();
   }
 
-  /** Draws on the canvas, if anything has changed. @param {number[]} rays @param {Uint8Array} [levels] each tile is framed in its level's colour */
-  draw(rays, levels) {
+  /** Draws on the canvas, if anything has changed. @param {number[]} rays @param {boolean} framed whether each tile is framed in its level's colour */
+  draw(rays, framed) {
     if (this.isLost) return;
     const [gl, canvas] = [this.gl, this.#canvas];
     const [width, height] = [canvas.clientWidth, canvas.clientHeight].map(size => Math.round(size * devicePixelRatio));
-    const view = `${levels} ${rays} ${width} ${height}`;
+    const view = `${framed} ${rays} ${width} ${height}`;
     if (!this.#update() && view === this.#drawn) return;
     this.#drawn = view;
     if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
     gl.bindFramebuffer(gl.FRAMEBUFFER, null);
-    gl.uniform1f(this.#uniform('frameWidth'), levels ? (2 * Math.hypot(...rays.slice(0, 3))) / canvas.clientWidth : 0);
-    this.#paint([{ rays, viewport: { x: 0, y: 0, width, height } }], levels);
+    gl.uniform1f(this.#uniform('frameWidth'), framed ? (2 * Math.hypot(...rays.slice(0, 3))) / canvas.clientWidth : 0);
+    this.#paint([{ rays, viewport: { x: 0, y: 0, width, height } }]);
   }
 
   /** @param {WebGLFramebuffer | null} framebuffer a headset's @param {Eye[]} eyes */
@@ -139,13 +145,13 @@ export class Scene {
     return details !== undefined;
   }
 
-  /** @param {Eye[]} eyes @param {Uint8Array} [levels] */
-  #paint(eyes, levels) {
+  /** @param {Eye[]} eyes */
+  #paint(eyes) {
     const { gl } = this;
     if (!this.#details) return gl.clear(gl.COLOR_BUFFER_BIT);
     const texels = new Uint8Array(4 * TILES);
     for (const [tile, detail] of this.#details.entries()) {
-      const rgb = Number.parseInt(LEVEL_COLORS[levels?.[tile] ?? 0].slice(1), 16);
+      const rgb = Number.parseInt(LEVEL_COLORS[this.drawnLevels[tile]].slice(1), 16);
       texels.set([rgb >> 16, rgb >> 8, rgb, detail], 4 * tile);
     }
     gl.activeTexture(gl.TEXTURE0 + TILES_UNIT);

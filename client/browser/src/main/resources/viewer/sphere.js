@@ -7,7 +7,7 @@ export const TILES = 72;
 export const COLUMNS = 12;
 export const ROWS = 6;
 export const TILE_DEG = 30;
-export const TOP_LEVEL = 5;
+export const SEGMENT_MS = 1000;
 export const RADIANS = Math.PI / 180;
 
 /** @param {number} value @param {number} least @param {number} most */
@@ -18,13 +18,6 @@ export const wrap = degrees => ((((degrees + 180) % 360) + 360) % 360) - 180;
 
 /** @param {number} yaw @param {number} pitch @returns {Pose} */
 export const pose = (yaw, pitch) => ({ yaw: wrap(yaw), pitch: clamp(pitch, -90, 90) });
-
-/** @param {Pose} a @param {Pose} b */
-export function degreesBetween(a, b) {
-  const [p, q] = [a.pitch * RADIANS, b.pitch * RADIANS];
-  const cosine = Math.sin(p) * Math.sin(q) + Math.cos(p) * Math.cos(q) * Math.cos((a.yaw - b.yaw) * RADIANS);
-  return Math.acos(clamp(cosine, -1, 1)) / RADIANS;
-}
 
 /** The tile at the middle of a view. @param {Pose} gaze */
 export const tileAt = ({ yaw, pitch }) => Math.min(ROWS - 1, Math.floor((90 - pitch) / TILE_DEG)) * COLUMNS + Math.floor((yaw + 180) / TILE_DEG);

@@ -1,5 +1,7 @@
 // Paints the picture that stands in for video. Units are degrees: x is yaw, and y is pitch.
 
+import { TILES } from './sphere.js';
+
 /** @typedef {OffscreenCanvasRenderingContext2D} Brush */
 
 const PIXELS_PER_DEG = 11;
@@ -22,6 +24,7 @@ export class Stadium {
 
   /** @type {Uint8Array | undefined} */
   levels;
+  drawnLevels = new Uint8Array(TILES);
   #drawn = '';
 
   /** @param {WebGL2RenderingContext} gl */
@@ -38,6 +41,7 @@ export class Stadium {
   update() {
     if (String(this.levels) === this.#drawn) return undefined;
     this.#drawn = String(this.levels);
+    if (this.levels) this.drawnLevels.set(this.levels);
     return this.levels;
   }
 }

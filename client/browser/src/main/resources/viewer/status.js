@@ -29,27 +29,26 @@ export class Status {
   /** @param {number} nowMs */
   show(nowMs) {
     const [player, { isLost }] = [this.#player, this.#scene];
-    const { playhead, receiver, showing, failover, failure } = player;
-    const inLobby = player.isInLobby(nowMs);
+    const { playhead, title, failure, isInLobby: inLobby } = player;
     const waiting = playhead.waiting && !failure && !inLobby;
     // A browser with only loopback calls itself offline all along, and plays.
     this.#wasOnline ||= navigator.onLine;
-    const unserved = inLobby && ((this.#wasOnline && !navigator.onLine) || failover.serving(nowMs).length === 0);
+    const unserved = inLobby && ((this.#wasOnline && !navigator.onLine) || !player.isServed);
     if (!(waiting || unserved || isLost) || (playhead.unseen && !isLost)) this.#movingAtMs = nowMs;
     const explanation = () => (isLost ? new ViewerError('picture-lost', 'The WebGL context is lost.') : player.whyWaiting(navigator.onLine, nowMs));
     const trouble = nowMs - this.#movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined;
-    if (inLobby && !(isLost && trouble)) showLobby(receiver.title, -showing.positionMs(nowMs), trouble);
+    if (inLobby && !(isLost && trouble)) showLobby(title, player.status.untilStartMs, trouble);
     else showMessage(failure ?? trouble);
     this.#showNotice(inLobby, nowMs);
     document.body.dataset.state = failure ? 'stopped' : inLobby ? 'lobby' : playhead.state;
     document.body.classList.toggle('waiting', waiting);
-    if (receiver.title && document.title !== receiver.title) document.title = receiver.title;
+    if (title && document.title !== title) document.title = title;
     fill({ title: document.title, state: document.body.dataset.state });
   }
 
   /** @param {boolean} inLobby @param {number} nowMs */
   #showNotice(inLobby, nowMs) {
-    const over = this.#player.showing.isOver(nowMs);
+    const over = this.#player.status.showingOver;
     if (!over || this.#player.playhead.unseen) this.#notOverAtMs = nowMs;
     if (inLobby || this.#player.playhead.state !== 'held') this.#inStepAtMs = nowMs;
     const ahead = nowMs - this.#inStepAtMs >= EXPLAIN_WAIT_MS;

@@ -1,11 +1,29 @@
 // Asks the sites whether, and when, a ticket that has yet to open will be let in.
 
-import { enquire } from './enquiry.js';
+import { WebEnquiry } from './core.js';
 import { refusal } from './error.js';
+import { Sockets } from './sockets.js';
 
 /** @import { Invitation } from './invitation.js' */
 
 const ANSWER_MS = 3000;
+
+/** Takes the first message of the socket that is open. @type {(bytes?: Int8Array<ArrayBuffer>) => void} */
+let hear = () => {};
+const sockets = new Sockets({ heard: (_, bytes) => hear(bytes), ended: () => hear() });
+
+/** The site's first message, if it can be read. @param {string} address @param {string} ticket */
+async function enquire(address, ticket) {
+  /** @type {Promise<Int8Array<ArrayBuffer> | undefined>} */
+  const first = new Promise(resolve => {
+    hear = resolve;
+    setTimeout(resolve, ANSWER_MS);
+  });
+  sockets.dial(0, address, ticket, WebEnquiry.target());
+  const answer = await first.then(bytes => bytes && WebEnquiry.read(bytes)).catch(() => undefined);
+  sockets.close(0);
+  return answer;
+}
 
 /**
  * How long until the ticket opens, by a site that finds nothing else wrong with it; undefined if none answers.
@@ -15,13 +33,11 @@ const ANSWER_MS = 3000;
 export async function askUntilOpenMs({ ticket, sites, refuges = [] }, signal) {
   let objection;
   for (const address of [...sites, ...refuges]) {
-    const done = new AbortController();
-    const answer = await enquire(address, { ticket }, AbortSignal.any([signal, done.signal, AbortSignal.timeout(ANSWER_MS)])).catch(() => undefined);
-    done.abort();
-    if (answer?.type === 'ready') return 0;
-    if (answer?.type === 'goodbye' && (answer.reason === 'bad-ticket' || answer.reason === 'unknown-show')) {
+    const answer = signal.aborted ? undefined : await enquire(address, ticket);
+    if (answer?.reason === 'ready') return 0;
+    if (answer?.reason === 'bad-ticket' || answer?.reason === 'unknown-show') {
       objection = refusal(answer.reason, answer.cause);
-      if (objection.kind === 'not-open') return answer.counter;
+      if (objection.kind === 'not-open') return answer.untilOpenMs;
     }
   }
   if (objection) throw objection;

@@ -1,6 +1,5 @@
 import { ViewerError } from '../error.js';
-import { SEGMENT_MS } from '../playhead.js';
-import { TILES } from '../sphere.js';
+import { SEGMENT_MS, TILES } from '../sphere.js';
 import { BASE } from './format.js';
 import { sidesByLevel } from './plan.js';
 
@@ -51,7 +50,7 @@ export class Film {
     return base && { base, tiles: Array.from({ length: TILES }, (_, tile) => this.#frames.get(tile)?.get(base.number)) };
   }
 
-  /** @param {Playhead} playhead @param {Float64Array} shares of the view, by tile; one with none is not decoded */
+  /** @param {Playhead} playhead @param {Float32Array} shares of the view, by tile; one with none is not decoded */
   follow({ positionMs, durationMs, resting }, shares) {
     const { frameRate } = this.#format;
     const due = Math.floor((Math.min(positionMs, durationMs - 1) * frameRate) / SEGMENT_MS);
@@ -101,7 +100,8 @@ export class Film {
         const bytes = part === BASE ? buffer.base(segment) : buffer.tile(segment, part);
         if (!bytes || sent.get(part) === bytes) return [];
         sent.set(part, bytes);
-        return [{ segment, part, side: sides[buffer.levels(segment)?.[part] ?? 0], bytes }];
+        const level = buffer.levels(segment)?.[part] ?? 0;
+        return [{ segment, part, level, side: sides[level], bytes }];
       }),
     );
   }

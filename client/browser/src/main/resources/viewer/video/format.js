@@ -15,14 +15,6 @@ export const SOUND_PACKETS = 50;
 /** The part of the picture that is no tile. */
 export const BASE = -1;
 
-/** @param {string} line the last of a manifest @returns {VideoFormat} */
-export function readFormat(line) {
-  const [, version, frameRate, sound, widths] = /^(video1|video2 av1|video2 (?:av1|h264) stereo) (\d+) (\S+) (\S+)/.exec(line) ?? [];
-  if (!version) throw new ViewerError('unsupported', `The show's video is in a newer format: ${line.split(' ')[0]}.`);
-  const eyes = version.endsWith('stereo') ? 2 : 1;
-  return { codec: version.includes('av1') ? 'AV1' : 'H.264', eyes, frameRate: Number(frameRate), sound: sound === 'opus', widths: widths.split(',').map(Number) };
-}
-
 /** The first so many frames or packets of a tile or a base layer. @param {Bytes} bytes @param {number} count */
 export function chunks(bytes, count) {
   const from = new Reader(bytes);

@@ -1,4 +1,4 @@
-import { BlurredView } from '../predict/view.js';
+import { WebView } from '../core.js';
 import { Film } from './film.js';
 import { Sound } from './sound.js';
 import { VideoSurface } from './surface.js';
@@ -10,12 +10,8 @@ import { VolumeControl } from './volume.js';
 /** @import { VideoFormat } from './format.js' */
 /** @import { Loudness } from './volume.js' */
 
-/** Tiles up to about 10 degrees outside the view are decoded too, so that they are ready when a turn reaches them. */
-const [MARGIN_ERROR_DEG, LEAST_SHARE] = [5, 1e-4];
-
 /** The picture and the sound of a real show. */
 export class Playback {
-  #view = BlurredView.STANDARD;
   #counted = { atMs: 0, frames: 0, perS: 0 };
   #format;
 
@@ -30,9 +26,7 @@ export class Playback {
 
   /** @param {Playhead} playhead it has just been advanced @param {Look} look @param {number} nowMs */
   follow(playhead, { gaze, lens }, nowMs) {
-    this.#view = this.#view.through(lens);
-    const shares = this.#view.shares(gaze.yaw, gaze.pitch, MARGIN_ERROR_DEG);
-    this.film.follow(playhead, shares.map(share => (share > LEAST_SHARE ? share : 0)));
+    this.film.follow(playhead, WebView.nearby(gaze, lens));
     this.sound?.follow(playhead, nowMs);
     this.sound?.ears.turn(gaze, lens.rollDeg);
     const [{ atMs, frames: before }, { frames }] = [this.#counted, this.surface];

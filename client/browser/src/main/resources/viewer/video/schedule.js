@@ -3,7 +3,7 @@
 import { BASE } from './format.js';
 
 /** @import { Bytes } from '../bytes.js' */
-/** @typedef {{segment: number, part: number, side: number, bytes: Bytes}} News one second of a tile or of the base layer, whose side is 0 */
+/** @typedef {{segment: number, part: number, level: number, side: number, bytes: Bytes}} News one second of a tile or of the base layer, whose side is 0 */
 /** @typedef {News & {fed: number, slot?: Slot}} Clip */
 /** @typedef {{decoder: number, index: number, lastTurn: number, clip?: Clip}} Slot */
 /** @typedef {{clip: Clip, frame: number, slot: number}} Turn */
@@ -31,7 +31,7 @@ export class Schedule {
     this.#slots = sides.map((side, decoder) => Array.from({ length: side === 0 ? 1 : slots }, (_, index) => ({ decoder, index, lastTurn: 0 })));
   }
 
-  /** @param {number} due the playhead's frame @param {News[]} news @param {Float64Array} shares of the view, by tile @param {number} mostTiles */
+  /** @param {number} due the playhead's frame @param {News[]} news @param {Float32Array} shares of the view, by tile @param {number} mostTiles */
   follow(due, news, shares, mostTiles) {
     const playing = Math.floor(due / this.#frameRate);
     for (const [name, clip] of this.#clips) {

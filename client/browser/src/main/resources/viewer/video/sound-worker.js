@@ -1,6 +1,6 @@
 // The sound decoder's own thread. It waits for its thread after each of a segment's 50 packets, so on a page that draws slowly it fell behind for good.
 
-import { SEGMENT_MS } from '../playhead.js';
+import { SEGMENT_MS } from '../sphere.js';
 import { SOUND_CONFIG, SOUND_PACKETS } from './format.js';
 
 /** @import { Bytes } from '../bytes.js' */

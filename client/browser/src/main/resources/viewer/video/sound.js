@@ -1,4 +1,4 @@
-import { SEGMENT_MS } from '../playhead.js';
+import { SEGMENT_MS } from '../sphere.js';
 import { Ears } from './ears.js';
 import { SOUND_CONFIG, soundStreams } from './format.js';
 

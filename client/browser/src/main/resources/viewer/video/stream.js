@@ -2,7 +2,7 @@ import { chunks } from './format.js';
 import { Turns } from './turns.js';
 
 /** @import { Schedule, Turn } from './schedule.js' */
-/** @typedef {{part: number, number: number}} Place which tile a picture is, and which frame of the show */
+/** @typedef {{part: number, level: number, number: number}} Place which tile a picture is, at which level, and which frame of the show */
 /** @typedef {{take: (place: Place, picture: VideoFrame) => Promise<void>, failed: (error: unknown) => void, hasRoom: () => void}} Sink */
 
 /** What is queued cannot give way to a tile that is more urgent. */
@@ -61,7 +61,7 @@ export class DecoderStream {
       const data = this.#turns?.join(own, slot) ?? own;
       const key = this.#turns ? this.#fed === 0 : frame === 0;
       const timestamp = Math.round((1e6 * this.#fed++) / frameRate);
-      this.#places.set(timestamp, { part: clip.part, number: clip.segment * frameRate + frame });
+      this.#places.set(timestamp, { part: clip.part, level: clip.level, number: clip.segment * frameRate + frame });
       return new EncodedVideoChunk({ type: key ? 'key' : 'delta', timestamp, data });
     } catch (malformed) {
       this.#schedule.skip(clip);

@@ -34,6 +34,7 @@ export class VideoSurface {
 
   /** How many different frames it has been given. */
   frames = 0;
+  drawnLevels = new Uint8Array(TILES);
 
   /** What the textures hold. @type {Picture | undefined} */
   #held;
@@ -76,6 +77,7 @@ export class VideoSurface {
       if (frame && frame !== held?.tiles[tile]) upload(gl, 2, tile, frame);
     }
     this.#held = picture;
+    this.drawnLevels = Uint8Array.from(picture.tiles, frame => frame?.level ?? 0);
     return Uint8Array.from(picture.tiles, frame => (frame?.width ?? 0) / 16);
   }
 }

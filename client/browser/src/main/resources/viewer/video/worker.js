@@ -13,7 +13,7 @@ import { SLOTS } from './turns.js';
 /** @import { VideoFormat } from './format.js' */
 /** @import { News } from './schedule.js' */
 /** @import { Place } from './stream.js' */
-/** @typedef {{number: number, width: number, height: number, planes: Bytes}} Frame numbered from the show's start; its planes are Y, U and V, end to end */
+/** @typedef {{number: number, level: number, width: number, height: number, planes: Bytes}} Frame numbered from the show's start; its planes are Y, U and V, end to end */
 /** @typedef {{part: number, frame: Frame, mostTiles: number} | {error: string}} Outcome what the worker sends: a frame with how many tiles can play at once, or an error of the base layer */
 
 /**
@@ -23,7 +23,7 @@ import { SLOTS } from './turns.js';
  * @property {number} due the playhead's frame
  * @property {number} shown earlier frames are of no more use
  * @property {boolean} still whether the picture is held, so that there is time for any number of tiles
- * @property {Float64Array} shares of the view, by tile; one with none is not decoded
+ * @property {Float32Array} shares of the view, by tile; one with none is not decoded
  * @property {News[]} news what the worker lacks of this segment and the next
  * @property {Bytes[]} spent the planes of past frames
  */
@@ -77,12 +77,12 @@ function feed() {
 }
 
 /** @param {Place} place @param {VideoFrame} picture */
-async function send({ part, number }, picture) {
+async function send({ part, level, number }, picture) {
   if (number < firstUseful) return;
   const { width, height } = /** @type {DOMRectReadOnly} */ (picture.visibleRect);
   const size = 1.5 * width * height;
   const fitting = spare.findIndex(({ length }) => length === size);
   const [planes] = fitting < 0 ? [new Uint8Array(size)] : spare.splice(fitting, 1);
   await copyPlanes(picture, planes);
-  postMessage({ part, frame: { number, width, height, planes }, mostTiles }, { transfer: [planes.buffer] });
+  postMessage({ part, frame: { number, level, width, height, planes }, mostTiles }, { transfer: [planes.buffer] });
 }

@@ -40,6 +40,7 @@ final class Bidding {
   private boolean changed;
   private boolean sharp = true;
   private int epoch;
+  private int mostTiles = Grid.TILES;
 
   Bidding(
       Predictor predictor,
@@ -80,6 +81,10 @@ final class Bidding {
     sharp = wanted;
   }
 
+  void limitTiles(int count) {
+    mostTiles = count;
+  }
+
   void sought() {
     epoch++;
     changed = true;
@@ -118,7 +123,7 @@ final class Bidding {
         watching
             ? limit.apply(
                 predictor.predict(nowUs, clock.positionUs(), clock.waitUs(nowUs)),
-                plan.tilesAtOnce())
+                Math.min(mostTiles, plan.tilesAtOnce()))
             : still ? stillView(nowUs) : List.of();
     connection.socket.send(
         new Bid(

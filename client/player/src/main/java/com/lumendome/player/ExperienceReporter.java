@@ -75,10 +75,19 @@ final class ExperienceReporter {
     openedAtUs = Long.MAX_VALUE;
   }
 
-  void observe(Pose pose, long nowUs) {
-    byte[] levels = quality.isDue(clock.playedUs()) ? buffer.displayableLevels(nowUs) : null;
-    if (levels != null) {
-      quality.sample(clock.segment(), levels, pose, clock.playedUs());
+  /** Takes the level of each tile on screen; null if all that has arrived is drawn. */
+  void observe(Pose pose, byte @Nullable [] drawn, long nowUs) {
+    byte[] held = quality.isDue(clock.playedUs()) ? buffer.displayableLevels(nowUs) : null;
+    if (held != null) {
+      quality.sample(clock.segment(), drawn == null ? held : drawn, pose, clock.playedUs());
+    }
+  }
+
+  /** For a player that may get no other turn. */
+  void sendLeaving(@Nullable SiteConnection playing, int moves, long nowUs) {
+    if (playing != null && playing.equals(taker)) {
+      send(playing, moves, true, nowUs);
+      sentHere = true;
     }
   }
 

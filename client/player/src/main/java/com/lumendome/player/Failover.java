@@ -63,6 +63,10 @@ final class Failover {
     sites.beginAt(directions.sites(), directions.refuges());
   }
 
+  KnownSites sites() {
+    return sites;
+  }
+
   private String home() {
     return sites.home();
   }
@@ -132,9 +136,22 @@ final class Failover {
     if (connections.first(it -> it.pace.slowness() == Slowness.NO_SOURCE) != null) {
       return "the sites cannot reach the show's origins";
     }
-    boolean waits =
-        connections.first(it -> it.state == State.ASKED && !deadline.isSilent(it)) != null;
-    return waits || isWelcome(nowUs) ? "no site sends video" : "no site answers";
+    return holdup(nowUs).kind() == Holdup.Kind.UNANSWERED ? "no site answers" : "no site sends video";
+  }
+
+  /** The likeliest reason that base layer is missing, if it is. */
+  Holdup holdup(long nowUs) {
+    SiteConnection slowed =
+        connections.first(it -> isServing(it, nowUs) && it.pace.slowness() != Slowness.NONE);
+    SiteConnection serving = slowed != null ? slowed : connections.first(it -> isServing(it, nowUs));
+    if (serving != null) {
+      return new Holdup(Holdup.Kind.SERVED, serving.site, serving.pace.slowness());
+    }
+    SiteConnection waitedAt =
+        connections.first(it -> it.state == State.ASKED && !deadline.isSilent(it));
+    return waitedAt == null
+        ? new Holdup(Holdup.Kind.UNANSWERED, "", Slowness.NONE)
+        : new Holdup(Holdup.Kind.UNWELCOMED, waitedAt.address, Slowness.NONE);
   }
 
   void learnNeighbors(SiteConnection from, List<Neighbor> neighbors) {
@@ -444,7 +461,10 @@ final class Failover {
 
   /** Whether some site has welcomed the player, and still speaks. */
   private boolean isWelcome(long nowUs) {
-    return connections.first(it -> it.media != null && nowUs - it.heardAtUs < Deadline.SAFE_US)
-        != null;
+    return connections.first(it -> isServing(it, nowUs)) != null;
+  }
+
+  private static boolean isServing(SiteConnection it, long nowUs) {
+    return it.media != null && nowUs - it.heardAtUs < Deadline.SAFE_US;
   }
 }

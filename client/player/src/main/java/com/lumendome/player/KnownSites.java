@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import com.lumendome.protocol.SiteMessage.Neighbor;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -96,6 +97,10 @@ final class KnownSites {
 
   boolean isRefuge(String address) {
     return refuges.contains(address);
+  }
+
+  List<String> addresses() {
+    return new ArrayList<>(sites.keySet());
   }
 
   int size() {

@@ -126,11 +126,7 @@ final class MediaChecker {
             first.segment(), first.tile(), first.level(), bytes.digest(), keepBytes ? bytes : null);
     if (!HashTree.proves(seal, Grid.TILES, tile.position(), tile.digest(), first.proof())) {
       throw new BadInputException(
-          String.format(
-              Locale.ROOT,
-              "tile %d of segment %d is not the show's",
-              tile.position(),
-              tile.segment()));
+          "tile " + tile.position() + " of segment " + tile.segment() + " is not the show's");
     }
     buffer.addSharp(tile, nowUs, manifest.video() == null ? Grid.DECODE_US : VIDEO_DECODE_US);
     listener.tileReady(tile, nowUs);

@@ -37,6 +37,7 @@ final class PlayClock {
   private long playedUs;
   private long stalledUs;
   private int stalls;
+  private int interruptions;
 
   /** Whether the playhead has not moved since the last stall began. */
   private boolean stalling;
@@ -80,6 +81,7 @@ final class PlayClock {
     if (!seeking && !inLobby) {
       stalledUs += forUs;
       stalls += stalling ? 0 : 1;
+      interruptions += stalling || playedUs == 0 ? 0 : 1;
       stalling = true;
     }
   }
@@ -180,6 +182,11 @@ final class PlayClock {
     buffer.moveTo(segment());
   }
 
+  /** The still of a kept place is no part of the showing. */
+  void forgetStill() {
+    shownUs = playedUs == 0 ? -1 : shownUs;
+  }
+
   /** How far the show has been displayed since the viewer's last seek. */
   long shownUs() {
     return Math.max(0, shownUs);
@@ -247,6 +254,10 @@ final class PlayClock {
 
   int stalls() {
     return isInDoubt() ? 0 : stalls;
+  }
+
+  int interruptions() {
+    return interruptions;
   }
 
   boolean stalling() {

@@ -75,6 +75,8 @@ public final class Player {
 
   private String whyEarly = "";
 
+  private boolean paused;
+  private boolean seen = true;
   private boolean leaving;
   private boolean closed;
   private long calledAtUs = Long.MAX_VALUE;
@@ -96,7 +98,7 @@ public final class Player {
     this.clock = new PlayClock(buffer, checkedPosition(positionUs), startAtUs);
     this.bidding = new Bidding(predictor, clock, buffer, meter, config);
     this.failover = new Failover(config, new Opener(), deadline, random);
-    this.uploader = new TraceUploader(random);
+    this.uploader = new TraceUploader(random, listener);
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);
     this.receiver =
         new Receiver(config, listener, buffer, partial, meter, bidding, failover, uploader);
@@ -122,6 +124,23 @@ public final class Player {
    */
   public void joinLate(long nowUs) {
     clock.seek(clock.positionUs(), nowUs);
+  }
+
+  /**
+   * Takes, before the first tick, the sites that an earlier player knew, and the one that it played
+   * at, which keeps the viewer's place for a few seconds.
+   */
+  public void recall(List<String> addresses, String lastAddress) {
+    addresses.forEach(failover.sites()::knows);
+    failover.sites().returnTo(lastAddress);
+  }
+
+  /** Brings a start that is still to come forward to this time. */
+  public void startBy(long atUs, long nowUs) {
+    advance(nowUs);
+    if (nowUs + clock.waitUs(nowUs) > atUs) {
+      clock.startAt(atUs);
+    }
   }
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
@@ -153,7 +172,7 @@ public final class Player {
     if (chosen != null) {
       receiver.play(chosen, nowUs);
     }
-    bidding.wantSharp(!leaving && lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
+    bidding.wantSharp(seen && !leaving && lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
     for (SiteConnection connection : failover.all()) {
       connection.delivered |= complete && connection.media != null;
       if (connection.equals(failover.playing())) {
@@ -179,10 +198,16 @@ public final class Player {
     }
   }
 
+  /** For an application that draws all that {@link #frame} gives. */
   public void pose(Pose pose, long nowUs) {
+    pose(pose, null, nowUs);
+  }
+
+  /** Takes the level that is on screen for each tile too, by which the viewing is scored. */
+  public void pose(Pose pose, byte @Nullable [] drawnLevels, long nowUs) {
     advance(nowUs);
     bidding.observe(pose, nowUs);
-    reporter.observe(pose, nowUs);
+    reporter.observe(pose, drawnLevels, nowUs);
     if (config.uploadTrace() && !closed && !clock.paused() && clock.showing(nowUs)) {
       uploader.sample((int) (clock.positionUs() / 1_000), pose);
     }
@@ -256,20 +281,53 @@ public final class Player {
 
   /** Holds the picture, and goes on to sharpen it. Also sends the rest of the trace. */
   public void pause(long nowUs) {
-    advance(nowUs);
-    clock.pause();
-    uploader.cut();
-    bidding.changed();
+    paused = true;
+    holdOrGoOn(nowUs);
     tick(nowUs);
   }
 
   public void resume(long nowUs) {
-    if (clock.paused()) {
-      failover.rivalry().resumed();
-    }
-    clock.resume(nowUs);
-    bidding.changed();
+    paused = false;
+    holdOrGoOn(nowUs);
     tick(nowUs);
+  }
+
+  /**
+   * A picture that nobody sees is held, and not sharpened. Sites hear of it only at the next tick,
+   * since they keep no place for such a viewer, and a page that reloads is unseen as it ends.
+   */
+  public void seen(boolean isSeen, long nowUs) {
+    if (isSeen != seen) {
+      seen = isSeen;
+      holdOrGoOn(nowUs);
+    }
+  }
+
+  private void holdOrGoOn(long nowUs) {
+    if (paused || !seen) {
+      advance(nowUs);
+      clock.pause();
+      uploader.cut();
+    } else if (clock.paused()) {
+      failover.rivalry().resumed();
+      clock.resume(nowUs);
+    }
+    bidding.changed();
+  }
+
+  /** Bids for no more tiles of a segment than this, for decoders whose speed is measured. */
+  public void limitTiles(int count) {
+    bidding.limitTiles(count);
+  }
+
+  /**
+   * Queues the trace in hand and sends a last report, for an application that may be ended before
+   * it could {@link #leave}. If it is not, play goes on.
+   */
+  public void prepareToEnd(long nowUs) {
+    advance(nowUs);
+    uploader.cut();
+    reporter.sendLeaving(failover.playing(), receiver.moves(), nowUs);
   }
 
   /**
@@ -282,6 +340,9 @@ public final class Player {
       return;
     }
     advance(nowUs);
+    if (clock.finished()) {
+      failover.rivalry().resumed();
+    }
     clock.seek(positionUs, Math.max(startAtUs, nowUs));
     moved(nowUs);
     tick(nowUs);
@@ -299,6 +360,11 @@ public final class Player {
     uploader.add(chunk);
   }
 
+  /** The same for one that an earlier player has {@link PlayerListener#queued}. */
+  public void restore(byte[] chunk) {
+    uploader.restore(chunk);
+  }
+
   /** When a player that a fault has moved will next dial its home, or {@link Long#MAX_VALUE}. */
   public long triesHomeAtUs() {
     return failover.triesHomeAtUs();
@@ -313,6 +379,10 @@ public final class Player {
     closed = true;
     uploader.cut();
     hangUp();
+  }
+
+  public PlayerDetails details() {
+    return new PlayerDetails(clock, showing, failover);
   }
 
   public PlayerStats stats() {

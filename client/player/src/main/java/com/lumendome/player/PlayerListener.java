@@ -21,6 +21,12 @@ public interface PlayerListener {
   /** This connection is now the one that the player plays from. */
   default void connected(Dialer.Connection connection, String site, long nowUs) {}
 
+  /** A trace chunk waits for its receipt. An application may keep it for a later player. */
+  default void queued(Digest chunk, byte[] bytes) {}
+
+  /** A site has refused a trace chunk for good. */
+  default void refused(Digest chunk) {}
+
   /** A trace chunk is on two machines. */
   default void saved(Digest chunk, long nowUs) {}
 

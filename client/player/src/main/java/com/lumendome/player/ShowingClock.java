@@ -85,6 +85,16 @@ final class ShowingClock {
     return lead.isKnown() && buffer.knowsShow() && positionUs(nowUs) < endUs() - NEAR_US;
   }
 
+  boolean isOver(long nowUs) {
+    return lead.isKnown() && buffer.knowsShow() && !leads(nowUs);
+  }
+
+  /** No jump puts the playhead further ahead than a segment and the lead. */
+  boolean isWaitedFor(long nowUs) {
+    return clock.holdsPicture(nowUs)
+        || (buffer.readyAtUs() <= nowUs && clock.waitUs(nowUs) > Grid.SEGMENT_US + LEAD_US);
+  }
+
   long untilStartUs(long nowUs) {
     return lead.isKnown() ? Math.max(0, -positionUs(nowUs)) : 0;
   }
@@ -116,6 +126,9 @@ final class ShowingClock {
     }
     long targetUs = positionUs(nowUs);
     long aheadUs = clock.positionUs() - targetUs;
+    if (!placed) {
+      clock.forgetStill();
+    }
     long floorUs = clock.shownUs();
     boolean lost = !placed || Math.abs(aheadUs) > FAR_US;
     placed = true;

@@ -17,10 +17,10 @@ final class TraceUploader {
   private static final int SAMPLE_MS = 50;
 
   /**
-   * An hour of viewing, however short seeks and pauses have cut its chunks. Past it, new chunks are
+   * A long concert, however short seeks and pauses have cut its chunks. Past it, new chunks are
    * dropped and counted.
    */
-  private static final int MAX_PENDING_SAMPLES = 3_600_000 / SAMPLE_MS;
+  private static final int MAX_PENDING_SAMPLES = 150 * 60_000 / SAMPLE_MS;
 
   private static final int CHUNK_SAMPLES = 100;
   private static final int MAX_IN_FLIGHT = 4;
@@ -28,6 +28,7 @@ final class TraceUploader {
   private static final long UNANSWERED_US = 2_000_000;
 
   private final long viewing;
+  private final PlayerListener listener;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<Digest, Pending> pending = new LinkedHashMap<>();
   private int chunks;
@@ -47,7 +48,8 @@ final class TraceUploader {
     }
   }
 
-  TraceUploader(Randomness random) {
+  TraceUploader(Randomness random, PlayerListener listener) {
+    this.listener = listener;
     viewing = random.nextLong();
     // A first chunk of random length keeps a scheduled showing from uploading in step.
     chunkSamples = random.nextInt(CHUNK_SAMPLES / 4, CHUNK_SAMPLES);
@@ -78,13 +80,22 @@ final class TraceUploader {
 
   void add(TraceChunk chunk) {
     if (pendingSamples < MAX_PENDING_SAMPLES) {
-      byte[] bytes = chunk.encode();
-      Pending added = new Pending(bytes, chunk.samples().size());
-      if (pending.putIfAbsent(Digest.of(bytes), added) == null) {
-        pendingSamples += added.samples;
-      }
+      queue(chunk.encode(), chunk.samples().size());
     } else {
       lost++;
+    }
+  }
+
+  /** Its bytes are its key, so they stay as they are. It was within an earlier player's limit. */
+  void restore(byte[] chunk) {
+    queue(chunk, TraceChunk.decode(chunk).samples().size());
+  }
+
+  private void queue(byte[] chunk, int sampleCount) {
+    Digest key = Digest.of(chunk);
+    if (pending.putIfAbsent(key, new Pending(chunk, sampleCount)) == null) {
+      pendingSamples += sampleCount;
+      listener.queued(key, chunk);
     }
   }
 
@@ -121,7 +132,10 @@ final class TraceUploader {
     }
     pending.remove(receipt.chunk());
     pendingSamples -= chunk.samples;
-    lost += receipt.outcome() == Outcome.REFUSED ? 1 : 0;
+    if (receipt.outcome() == Outcome.REFUSED) {
+      lost++;
+      listener.refused(receipt.chunk());
+    }
     return receipt.outcome() == Outcome.SAVED;
   }
 

@@ -26,13 +26,13 @@ class TraceKeepingTest {
   }
 
   @Test
-  void anHourIsKeptAndNoMore() {
+  void twoHoursAndAHalfAreKeptAndNoMore() {
     TraceChunk.Sample sample = new TraceChunk.Sample(0, Pose.FRONT);
-    for (int number = 0; number <= 720; number++) {
+    for (int number = 0; number <= 1_800; number++) {
       rig.player.upload(new TraceChunk(7, number, Collections.nCopies(100, sample)));
     }
 
-    assertThat(rig.player.uploadsPending()).isEqualTo(720);
+    assertThat(rig.player.uploadsPending()).isEqualTo(1_800);
     assertThat(rig.player.stats().lostChunks()).isOne();
   }
 

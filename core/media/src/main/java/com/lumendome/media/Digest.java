@@ -5,14 +5,14 @@ import java.security.DigestException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Locale;
 
 /** A SHA-256 value, as four big-endian words. Prints as 64 hex digits. */
 public record Digest(long word0, long word1, long word2, long word3) {
   public static final int BYTES = 32;
   public static final Digest ZERO = new Digest(0, 0, 0, 0);
 
-  private static final Pattern HEX = Pattern.compile("[0-9a-fA-F]{64}");
+  private static final String HEX = "0123456789abcdef";
   private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(Digest::sha256);
 
   public static Digest of(byte[] bytes) {
@@ -50,15 +50,20 @@ public record Digest(long word0, long word1, long word2, long word3) {
     return new Digest(in.getLong(), in.getLong(), in.getLong(), in.getLong());
   }
 
-  public static Digest parse(String hex) {
-    if (!HEX.matcher(hex).matches()) {
+  public static Digest parse(String text) {
+    String hex = text.toLowerCase(Locale.ROOT);
+    if (hex.length() != 2 * BYTES || hex.chars().anyMatch(digit -> HEX.indexOf(digit) < 0)) {
       throw new BadInputException("a SHA-256 digest is 64 hex digits");
     }
     return new Digest(word(hex, 0), word(hex, 1), word(hex, 2), word(hex, 3));
   }
 
   private static long word(String hex, int index) {
-    return Long.parseUnsignedLong(hex.substring(16 * index, 16 * index + 16), 16);
+    long word = 0;
+    for (int at = 16 * index; at < 16 * index + 16; at++) {
+      word = word << 4 | HEX.indexOf(hex.charAt(at));
+    }
+    return word;
   }
 
   public ByteBuffer write(ByteBuffer out) {

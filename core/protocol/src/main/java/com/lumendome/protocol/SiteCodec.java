@@ -42,6 +42,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The wire format of what a site sends. Decoding throws {@link BadInputException}.
@@ -142,6 +143,8 @@ public final class SiteCodec {
       return 5 + map.map().length;
     } else if (message instanceof Psnrs) {
       return 5 + Psnrs.ENTRIES;
+    } else if (message instanceof Padding padding) {
+      return 1 + padding.bytes();
     }
     ByteBuffer scratch = ByteBuffer.wrap(SCRATCH.get());
     encodeHead(message, scratch);
@@ -219,14 +222,29 @@ public final class SiteCodec {
 
   /** Reads all that remains in the buffer. A piece's payload is a view of it, not a copy. */
   public static SiteMessage decode(ByteBuffer message) {
-    return Wire.readAll(message, SiteCodec::read);
+    return Wire.readAll(message, in -> read(in, false));
   }
 
-  private static SiteMessage read(ByteBuffer in) {
+  /** The same, but a message of a type that is not known counts as padding of its length. */
+  public static SiteMessage decodeOrPad(ByteBuffer message) {
+    return Wire.readAll(message, in -> read(in, true));
+  }
+
+  private static SiteMessage read(ByteBuffer in, boolean padsUnknown) {
     byte type = in.get();
-    if (type != BASE_PIECE && type != TILE_PIECE) {
-      Wire.inRange(1 + in.remaining(), 1, MAX_HEAD_BYTES, "length");
+    int length = 1 + in.remaining();
+    SiteMessage message = read(type, in);
+    if (message == null && padsUnknown) {
+      return new Padding(Wire.rest(in).length);
+    } else if (message == null) {
+      throw new BadInputException("message type " + type + " is not known");
+    } else if (type != BASE_PIECE && type != TILE_PIECE) {
+      Wire.inRange(length, 1, MAX_HEAD_BYTES, "length");
     }
+    return message;
+  }
+
+  private static @Nullable SiteMessage read(byte type, ByteBuffer in) {
     return switch (type) {
       case WELCOME -> new Welcome(Wire.text(in), in.getLong(), Manifest.decode(in));
       case BEAT ->
@@ -266,7 +284,7 @@ public final class SiteCodec {
       case REPORT_TAKEN -> new ReportTaken(in.getInt());
       case RENEWED -> new Renewed(Wire.text(in));
       case GOODBYE -> new Goodbye(Wire.choice(in, REASONS, "reason"), in.getLong(), Wire.text(in));
-      default -> throw new BadInputException("message type " + type + " is not known");
+      default -> null;
     };
   }
 

@@ -39,11 +39,7 @@ public record Window(int startMs, int lengthMs, byte[] weights) {
     }
     if (lengthMs < 1 || lengthMs > MAX_LENGTH_MS || weights.length != Grid.TILES) {
       throw new BadInputException(
-          String.format(
-              Locale.ROOT,
-              "a bid window lasts 1 to 1000 ms and weighs 72 tiles, not %d ms and %d",
-              lengthMs,
-              weights.length));
+          "a bid window lasts 1 to 1000 ms and weighs 72 tiles, not " + lengthMs + " ms and " + weights.length);
     }
   }
 

@@ -6,7 +6,7 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.ShareTable;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Expected tile shares when the gaze is known only to a normal error. The error is half as large in
@@ -35,8 +35,8 @@ final class BlurredViewport {
   /** By pitch, row and step of yaw. */
   private final double[][][] sharp = new double[PITCHES][Grid.ROWS][YAWS];
 
-  private final AtomicReferenceArray<ShareTable> tables =
-      new AtomicReferenceArray<>(ERRORS_DEG.length);
+  /** A table's fields are final, so any thread that finds one finds it whole. */
+  private final @Nullable ShareTable[] tables = new ShareTable[ERRORS_DEG.length];
 
   private BlurredViewport(Lens lens) {
     this.lens = lens;
@@ -71,12 +71,12 @@ final class BlurredViewport {
   /** Adds {@code weight} times each tile's expected share to {@code sum}. */
   void add(double yawDeg, double pitchDeg, double errorDeg, double weight, float[] sum) {
     int level = nearestLevel(errorDeg);
-    ShareTable table = tables.get(level);
+    ShareTable table = tables[level];
     if (table == null) {
       // Threads that race here make equal tables.
       double blurDeg = ERRORS_DEG[level];
       table = new ShareTable(STEP_DEG, pitch -> blurYaw(blurPitch(pitch, blurDeg / 2), blurDeg));
-      tables.set(level, table);
+      tables[level] = table;
     }
     table.add(yawDeg, pitchDeg, (float) weight, sum);
   }

@@ -13,9 +13,18 @@ public final class NearbyTiles {
 
   /** Each tile's share of a view that is blurred by that much. */
   public float[] shares(Pose pose, Lens lens) {
+    return shares(pose, lens, ERROR_DEG);
+  }
+
+  /** The same with no margin. */
+  public float[] inView(Pose pose, Lens lens) {
+    return shares(pose, lens, 0);
+  }
+
+  private float[] shares(Pose pose, Lens lens, double errorDeg) {
     view = view.through(lens);
     float[] shares = new float[Grid.TILES];
-    view.add(pose.yawDeg(), pose.pitchDeg(), ERROR_DEG, 1, shares);
+    view.add(pose.yawDeg(), pose.pitchDeg(), errorDeg, 1, shares);
     for (int tile = 0; tile < Grid.TILES; tile++) {
       shares[tile] = shares[tile] > LEAST_SHARE ? shares[tile] : 0;
     }

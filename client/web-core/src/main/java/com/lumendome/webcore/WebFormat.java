@@ -1,0 +1,20 @@
+package com.lumendome.webcore;
+
+import com.lumendome.media.VideoFormat;
+import org.teavm.jso.JSBody;
+import org.teavm.jso.JSObject;
+
+/** A {@link VideoFormat} as a plain object, which the page can post to its workers. */
+public abstract class WebFormat implements JSObject {
+  static WebFormat of(VideoFormat video) {
+    int[] widths = video.widths().stream().mapToInt(Integer::intValue).toArray();
+    return of(video.codec().label(), video.eyes(), video.frameRate(), video.sound(), widths);
+  }
+
+  @JSBody(
+      params = {"codec", "eyes", "frameRate", "sound", "widths"},
+      script =
+          "return {codec: codec, eyes: eyes, frameRate: frameRate, sound: !!sound, widths: Array.from(widths)};")
+  private static native WebFormat of(
+      String codec, int eyes, int frameRate, boolean sound, int[] widths);
+}
