@@ -60,20 +60,22 @@
                       classpathref="maven.plugin.classpath"/>
                 </copy>
                 <chmod file="${esbuild}" perm="+x"/>
-                <copy todir="${parts}" flatten="true" overwrite="true">
+                <copy todir="${parts}" overwrite="true">
                   <javaresource name="compiled-core.js" classpathref="maven.compile.classpath"/>
+                </copy>
+                <copy tofile="${parts}/sha256.cjs" overwrite="true">
                   <javaresource name="META-INF/resources/webjars/js-sha256/${sha256.version}/src/sha256.js"
                       classpathref="maven.compile.classpath"/>
                 </copy>
                 <exec executable="${esbuild}" dir="${parts}" failonerror="true">
-                  <arg line="compiled-core.js --bundle --format=esm --log-level=error --alias:js-sha256=./sha256.js"/>
+                  <arg line="compiled-core.js --bundle --format=esm --log-level=error --alias:js-sha256=./sha256.cjs"/>
                   <arg line="--external:crypto --external:buffer"/>
                   <arg value="--banner:js=/*! Holds parts of TeaVM's class library, under the Apache License 2.0. */"/>
                   <arg value="--outfile=${viewer}/core.js"/>
                 </exec>
                 <exec executable="${esbuild}" failonerror="true">
                   <arg file="${viewer}/app.js"/>
-                  <arg line="--bundle --format=esm --minify --log-level=warning"/>
+                  <arg line="--bundle --format=esm --minify --log-level=error"/>
                   <arg value="--outfile=${viewer}/bundle.js"/>
                 </exec>
               </target>

@@ -14,7 +14,7 @@
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
-    <teavm.version>0.13.1</teavm.version>
+    <teavm.version>0.16.0</teavm.version>
     <script>${project.build.outputDirectory}/compiled-core.js</script>
   </properties>
 

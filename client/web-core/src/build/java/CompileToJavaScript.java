@@ -5,17 +5,17 @@ import org.teavm.diagnostics.Problem;
 import org.teavm.tooling.TeaVMTool;
 import org.teavm.vm.TeaVMOptimizationLevel;
 
-/** Writes {@code WebPlayer}, and all that it reaches, to the file that is named, as a module. */
+/** Writes {@code WebCore}, and all that it reaches, to the file that is named, as a module. */
 final class CompileToJavaScript {
   public static void main(String[] arguments) throws Exception {
     File script = new File(arguments[0]);
     TeaVMTool tool = new TeaVMTool();
-    tool.setMainClass("com.lumendome.webcore.WebPlayer");
+    tool.setMainClass("com.lumendome.webcore.WebCore");
     tool.setTargetDirectory(script.getParentFile());
     tool.setTargetFileName(script.getName());
     tool.setJsModuleType(JSModuleType.ES2015);
     tool.setOptimizationLevel(TeaVMOptimizationLevel.ADVANCED);
-    tool.setObfuscated(false); // The page's build shortens the names.
+    tool.setObfuscated(true); // Turn it off to read a stack trace.
     tool.setStrict(true); // Without it, an index past an array's end would not throw.
     tool.generate();
     for (Problem problem : tool.getProblemProvider().getSevereProblems()) {

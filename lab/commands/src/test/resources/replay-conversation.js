@@ -60,23 +60,18 @@ window.WebSocket = class extends EventTarget {
   }
 };
 
-const player = new Player({ show, pass: 'ticket', sites, heardOf: [], unsaved: [], positionMs: 0, gaze: { yaw: 0, pitch: 0 } }, nowMs);
+const player = new Player({ show, pass: 'ticket', sites, heardOf: [], unsaved: [], positionMs: 0, gaze: { yaw: 0, pitch: 0 } }, false, nowMs);
 let playing = '';
 for (; nowMs < lengthMs; nowMs += stepMs) {
   while (said[0]?.atMs === nowMs) {
     const { socket, message } = said.shift();
-    // Java checks media as it arrives. Here, the tick that a message calls for waits for that.
-    let ticks = message ? 1 : 0;
-    player.tick = () => ticks++;
     sockets[socket]?.deliver(message);
-    await settle();
-    delete player.tick;
-    while (ticks-- > 0) player.tick(nowMs);
+    if (message) player.tick(nowMs);
     await settle();
   }
   player.tick(nowMs);
   await settle();
-  const site = player.failover.playing?.site ?? '';
+  const site = player.status.site;
   if (site !== playing) deeds.push(`${nowMs} plays at ${site}`);
   playing = site;
 }

@@ -17,11 +17,9 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import org.teavm.jso.JSExport;
-import org.teavm.jso.JSExportClasses;
 import org.teavm.jso.typedarrays.Int8Array;
 
 /** A {@link Player} for the page, which calls it with the time of {@code performance.now()}. */
-@JSExportClasses({WebPlayer.class, WebStatus.class, WebEnquiry.class, WebView.class})
 public final class WebPlayer {
   /** Time for the first tiles to arrive, at the start and after a seek. */
   private static final long LEAD_US = 600_000;

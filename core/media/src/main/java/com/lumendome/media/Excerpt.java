@@ -1,16 +1,11 @@
 package com.lumendome.media;
 
-import java.util.regex.Pattern;
-
 /** Makes a message that quotes input fit for a screen or a log, whatever the input was. */
 public final class Excerpt {
   /** A message names its place first and its cause last, so both ends are kept. */
   private static final int KEPT_AT_EACH_END = 500;
 
   private static final int MAX_CHARS = 1_200;
-
-  /** A terminal would obey these. */
-  private static final Pattern CONTROL = Pattern.compile("[\\p{Cc}&&[^\\n\\t]]");
 
   private Excerpt() {}
 
@@ -21,6 +16,13 @@ public final class Excerpt {
             : message.substring(0, KEPT_AT_EACH_END)
                 + " [... and more ...] "
                 + message.substring(message.length() - KEPT_AT_EACH_END);
-    return CONTROL.matcher(fitting).replaceAll("\uFFFD");
+    char[] chars = fitting.toCharArray();
+    for (int at = 0; at < chars.length; at++) {
+      // A terminal would obey these.
+      if (Character.isISOControl(chars[at]) && chars[at] != '\n' && chars[at] != '\t') {
+        chars[at] = '\uFFFD';
+      }
+    }
+    return new String(chars);
   }
 }

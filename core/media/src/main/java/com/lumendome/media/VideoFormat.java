@@ -3,8 +3,7 @@ package com.lumendome.media;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.StringTokenizer;
 import java.util.stream.Collectors;
 
 /**
@@ -48,21 +47,8 @@ public record VideoFormat(
   /** Five digits keep the line within the manifest's text. */
   private static final int MAX_KILOBYTES = 99_999;
 
-  /** No leading zeros, so that one format has one line, and one show one id. */
-  private static final String NUMBER = "[1-9][0-9]{0,4}";
-
-  private static final String BY_LEVEL = NUMBER + "(?:," + NUMBER + "){" + Grid.TOP_LEVEL + "}";
-  private static final Pattern LINE =
-      Pattern.compile(
-          "(?:video1|video2 av1|video2 (?:av1|h264) stereo) ("
-              + NUMBER
-              + ") (opus|none) ("
-              + BY_LEVEL
-              + ") ("
-              + BY_LEVEL
-              + ") ("
-              + NUMBER
-              + ")");
+  /** The numbers and the one word that follow the coding. */
+  private static final int FIELDS = 3 + 2 * Grid.LEVELS;
 
   public VideoFormat {
     widths = List.copyOf(widths);
@@ -89,19 +75,34 @@ public record VideoFormat(
     this(frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, VideoCodec.H264, 1);
   }
 
+  /** Only the line that {@link #line} would give is read, so that one show has one id. */
   static VideoFormat parse(String line) {
-    Matcher fields = LINE.matcher(line);
-    if (!fields.matches()) {
-      throw new BadInputException("the show's video is in a format that is not known: " + line);
+    List<String> words = new ArrayList<>();
+    for (StringTokenizer rest = new StringTokenizer(line, " ,"); rest.hasMoreTokens(); ) {
+      words.add(rest.nextToken());
     }
-    return new VideoFormat(
-        Integer.parseInt(fields.group(1)),
-        "opus".equals(fields.group(2)),
-        numbers(fields.group(3)),
-        numbers(fields.group(4)),
-        Integer.parseInt(fields.group(5)),
-        line.contains(" av1 ") ? VideoCodec.AV1 : VideoCodec.H264,
-        line.contains(" stereo ") ? 2 : 1);
+    try {
+      if (words.size() > FIELDS) {
+        List<String> fields = words.subList(words.size() - FIELDS, words.size());
+        List<Integer> numbers =
+            fields.stream().skip(2).map(Integer::parseInt).collect(Collectors.toList());
+        VideoFormat format =
+            new VideoFormat(
+                Integer.parseInt(fields.get(0)),
+                fields.get(1).equals("opus"),
+                numbers.subList(0, Grid.LEVELS),
+                numbers.subList(Grid.LEVELS, 2 * Grid.LEVELS),
+                numbers.get(2 * Grid.LEVELS),
+                words.contains("av1") ? VideoCodec.AV1 : VideoCodec.H264,
+                words.contains("stereo") ? 2 : 1);
+        if (format.line().equals(line)) {
+          return format;
+        }
+      }
+    } catch (NumberFormatException e) {
+      // It is not known either.
+    }
+    throw new BadInputException("the show's video is in a format that is not known: " + line);
   }
 
   String line() {
@@ -144,14 +145,6 @@ public record VideoFormat(
     if (value < least || value > most || value % least != 0) {
       throw new BadInputException("a video's " + name + " cannot be " + value);
     }
-  }
-
-  private static List<Integer> numbers(String text) {
-    List<Integer> numbers = new ArrayList<>();
-    for (String number : text.split(",", -1)) {
-      numbers.add(Integer.parseInt(number));
-    }
-    return numbers;
   }
 
   private static String text(List<Integer> numbers) {

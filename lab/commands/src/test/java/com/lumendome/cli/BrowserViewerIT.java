@@ -258,7 +258,7 @@ class BrowserViewerIT {
     browser.awaitText("#refused", "^[1-9][0-9]+$");
 
     browser.driver.executeScript("tamperWith = " + BASE_PIECE);
-    browser.awaitText("#trouble", "The base layer of segment [0-9]+ is not the origin's");
+    browser.awaitText("#trouble", "the base layer of segment [0-9]+ is not the show's");
     browser.awaitText("#buffer", "^[1-6]\\.");
 
     browser.driver.executeScript("tamperWith = undefined");
@@ -272,7 +272,7 @@ class BrowserViewerIT {
     browser.awaitText("#state", "playing");
     int topLevelSeal = 1 + 4 + 5 * 32; // The base layer still matches its own seal.
     browser.driver.executeScript("tamperAt = " + topLevelSeal + "; tamperWith = " + SEGMENT_HEAD);
-    browser.awaitText("#trouble", "The base layer of segment [0-9]+ is not the origin's");
+    browser.awaitText("#trouble", "the head of segment [0-9]+ is not the show's");
     browser.awaitText("#error", "^The show is arriving damaged");
   }
 
