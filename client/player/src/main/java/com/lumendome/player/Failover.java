@@ -136,14 +136,17 @@ final class Failover {
     if (connections.first(it -> it.pace.slowness() == Slowness.NO_SOURCE) != null) {
       return "the sites cannot reach the show's origins";
     }
-    return holdup(nowUs).kind() == Holdup.Kind.UNANSWERED ? "no site answers" : "no site sends video";
+    return holdup(nowUs).kind() == Holdup.Kind.UNANSWERED
+        ? "no site answers"
+        : "no site sends video";
   }
 
   /** The likeliest reason that base layer is missing, if it is. */
   Holdup holdup(long nowUs) {
     SiteConnection slowed =
         connections.first(it -> isServing(it, nowUs) && it.pace.slowness() != Slowness.NONE);
-    SiteConnection serving = slowed != null ? slowed : connections.first(it -> isServing(it, nowUs));
+    SiteConnection serving =
+        slowed != null ? slowed : connections.first(it -> isServing(it, nowUs));
     if (serving != null) {
       return new Holdup(Holdup.Kind.SERVED, serving.site, serving.pace.slowness());
     }

@@ -7,7 +7,7 @@ import java.util.function.Predicate;
 
 /**
  * The one rule of failover: whom to ask for base layer next, and when. It is a pure function, which
- * the browser viewer shares through {@code hedge-vectors.json}. See journal/hedging.md.
+ * other clients can check against {@code hedge-vectors.json}. See journal/hedging.md.
  */
 final class Hedge {
   /**

@@ -172,7 +172,8 @@ public final class Player {
     if (chosen != null) {
       receiver.play(chosen, nowUs);
     }
-    bidding.wantSharp(seen && !leaving && lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
+    bidding.wantSharp(
+        seen && !leaving && lag.us(nowUs) <= (inHandUs < SAFE_BUFFER_US ? 0 : FAR_BEHIND_US));
     for (SiteConnection connection : failover.all()) {
       connection.delivered |= complete && connection.media != null;
       if (connection.equals(failover.playing())) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** The vectors that the browser viewer's rule must pass too. Their times are in milliseconds. */
+/** The vectors that the protocol offers to other clients. Their times are in milliseconds. */
 class HedgeTest {
   static Stream<Named<JsonNode>> vectors() {
     JsonNode all =

@@ -2,9 +2,12 @@ package com.lumendome.player;
 
 import static com.lumendome.player.Dialer.TLS_RECORD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.lumendome.player.LinkMeter.Burst;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Bursts that come through TLS, one in each tick of 25 ms. */
 class LinkMeterTest {
@@ -19,6 +22,17 @@ class LinkMeterTest {
     }
 
     assertThat(meter.bytesPerSecond()).isBetween(499_000, 501_000);
+  }
+
+  /** The site's bursts are as long as the reported rate allows. */
+  @ParameterizedTest
+  @ValueSource(ints = {200_000, 500_000, 5_000_000})
+  void aLinkIsMeasuredRightlyThroughTls(int bytesPerSecond) {
+    for (int i = 0; i < 30; i++) {
+      burst(Math.clamp(meter.bytesPerSecond() / 20, 24_000, 512_000), bytesPerSecond);
+    }
+
+    assertThat(meter.bytesPerSecond()).isCloseTo(bytesPerSecond, withinPercentage(1));
   }
 
   @Test

@@ -194,6 +194,24 @@ class PlaybackTest {
   }
 
   @Test
+  void aPictureThatNobodySeesIsHeldAndNotSharpenedAndSitesHearOfItAtTheNextTick() {
+    PlayerRig tab = PlayerRig.playing(1);
+    List<Bid> before = tab.last().sent(Bid.class);
+    tab.player.seen(false, tab.nowUs + 30_000);
+    assertThat(tab.last().sent(Bid.class)).isEqualTo(before);
+
+    tab.nowUs += 30_000;
+    tab.runTo(5_000);
+    assertThat(tab.last().sent(Bid.class).getLast().windows()).isEmpty();
+    tab.player.resume(tab.nowUs);
+    assertThat(tab.player.state(tab.nowUs)).isEqualTo(PlaybackState.PAUSED);
+
+    tab.player.seen(true, tab.nowUs);
+    tab.runTo(6_000);
+    assertThat(tab.frame().positionUs()).isEqualTo(2_030_000);
+  }
+
+  @Test
   void aViewerThatLeavesBidsForNothing() {
     site.welcome().base(0, 10);
     rig.runTo(2_500);

@@ -249,6 +249,40 @@ class ShowingClockTest {
   }
 
   @Test
+  void soDoesOneThatIsUnseenThoughItHasThePictureOfThatPlaceBeforeItHearsOfTheStart() {
+    rig.player.expectShowing();
+    rig.player.seek(20_000_000, rig.nowUs, rig.nowUs);
+    rig.player.seen(false, rig.nowUs);
+    site.base(20, 25);
+    rig.runTo(500);
+    site.say(new ShowingStart(3_000_000));
+    rig.runTo(1_000);
+    rig.player.seen(true, rig.nowUs);
+    site.base(0, 10);
+
+    rig.runTo(4_000);
+    assertThat(rig.frame().positionUs()).isEqualTo(1_000_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+  }
+
+  @Test
+  void aKeptPlaceIsNotPlayedThoughItsPictureComesWithTheManifest() {
+    PlayerRig back = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
+    back.player.expectShowing();
+    back.player.seek(30_000_000, 0, 0);
+    back.runTo(1_000);
+    PlayerRig.Socket home = back.last().hedging();
+    home.say(new Beat(1_000_000, 0, 0, Standing.WAITING, false)).say(new ShowingStart(8_000_000));
+    home.welcome().base(30, 35);
+    back.runTo(1_100);
+    home.base(0, 10);
+
+    back.runTo(9_000);
+    assertThat(back.frame().positionUs()).isEqualTo(1_000_000);
+    assertThat(back.player.stats().stalledUs()).isZero();
+  }
+
+  @Test
   void aViewerWhoIsPausedAtTheEndMaySeek() {
     site.say(new ShowingStart(1_000_000)).base(0, 10);
     rig.runTo(2_000);

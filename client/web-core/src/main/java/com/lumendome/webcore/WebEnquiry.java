@@ -1,6 +1,5 @@
 package com.lumendome.webcore;
 
-import com.lumendome.media.BadInputException;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;

@@ -1,6 +1,5 @@
 package com.lumendome.webcore;
 
-import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.player.predict.NearbyTiles;

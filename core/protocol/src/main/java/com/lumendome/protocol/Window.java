@@ -2,7 +2,6 @@ package com.lumendome.protocol;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
-import java.util.Locale;
 
 /**
  * Each tile's expected share of the view over a span of media time.
@@ -39,7 +38,10 @@ public record Window(int startMs, int lengthMs, byte[] weights) {
     }
     if (lengthMs < 1 || lengthMs > MAX_LENGTH_MS || weights.length != Grid.TILES) {
       throw new BadInputException(
-          "a bid window lasts 1 to 1000 ms and weighs 72 tiles, not " + lengthMs + " ms and " + weights.length);
+          "a bid window lasts 1 to 1000 ms and weighs 72 tiles, not "
+              + lengthMs
+              + " ms and "
+              + weights.length);
     }
   }
 
