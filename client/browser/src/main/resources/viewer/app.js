@@ -13,7 +13,7 @@ import { Player } from './player.js';
 import { Scene } from './scene.js';
 import { Stadium } from './stadium.js';
 import { Status } from './status.js';
-import { prefersAv1 } from './video/format.js';
+import { Decoders } from './video/decoders.js';
 
 /** @import { Progress, Viewing } from './memory.js' */
 
@@ -31,21 +31,23 @@ async function start() {
   history.replaceState(history.state, '', location.pathname + location.search); // The ticket should not be shared by accident.
   fill({ viewer: viewing.viewer });
   const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector('canvas'));
+  const finding = Decoders.find();
   const stadium = new Stadium();
   const scene = new Scene(canvas, stadium);
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
   document.body.dataset.state = 'loading';
   document.body.classList.add('waiting');
-  const twin = viewing.twin && (await prefersAv1()) ? viewing.twin : undefined;
-  play({ ...viewing, twin }, scene, stadium, new Look(canvas, viewing.gaze), note);
+  const decoders = await finding;
+  const twin = viewing.twin && (await decoders.prefersAv1()) ? viewing.twin : undefined;
+  play({ ...viewing, twin }, decoders, scene, stadium, new Look(canvas, viewing.gaze), note);
 }
 
-/** @param {Viewing} viewing @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
-function play(viewing, scene, stadium, look, note) {
-  const player = new Player(viewing, document.hidden, performance.now());
+/** @param {Viewing} viewing @param {Decoders} decoders @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
+function play(viewing, decoders, scene, stadium, look, note) {
+  const player = new Player(viewing, decoders, document.hidden, performance.now());
   const { playhead } = player;
   const controls = new Controls(player, look);
-  const display = new Display({ player, scene, stadium, look, controls, loudness: viewing.loudness });
+  const display = new Display({ player, decoders, scene, stadium, look, controls, loudness: viewing.loudness });
   const status = new Status(player, scene);
   let { paused } = playhead;
 

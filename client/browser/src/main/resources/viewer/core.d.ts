@@ -23,6 +23,7 @@ export interface WebHost {
   dial(socket: number, address: string, ticket: string, target: string): void;
   send(socket: number, message: Signed): void;
   hangUp(socket: number): void;
+  whyUndecodable(video: VideoFormat): string;
   welcomed(title: string, durationMs: number, video: VideoFormat | null): void;
   baseReady(segment: number, bytes: Signed): void;
   tileReady(segment: number, position: number, level: number, bytes: Signed): void;
@@ -30,7 +31,7 @@ export interface WebHost {
   distrusted(kind: 'bad-media' | 'bad-site', cause: string): void;
   chunkQueued(key: string, bytes: Signed): void;
   chunkSettled(key: string, saved: boolean): void;
-  failed(reason: 'bad-ticket' | 'bad-message' | 'unknown-show' | 'superseded', cause: string): void;
+  failed(reason: 'bad-ticket' | 'bad-message' | 'unknown-show' | 'superseded' | 'unsupported-codec', cause: string): void;
 }
 
 export interface WebStatus {

@@ -1,7 +1,6 @@
 import { ViewerError } from './error.js';
 import { figuresAreOpen } from './figures.js';
 import { Headset } from './headset.js';
-import { decoderConfig } from './video/format.js';
 import { Playback } from './video/playback.js';
 
 /** @import { Controls } from './controls.js' */
@@ -9,6 +8,7 @@ import { Playback } from './video/playback.js';
 /** @import { Player } from './player.js' */
 /** @import { Scene } from './scene.js' */
 /** @import { Stadium } from './stadium.js' */
+/** @import { Decoders } from './video/decoders.js' */
 /** @import { VideoFormat } from './video/format.js' */
 /** @import { Loudness } from './video/volume.js' */
 
@@ -17,12 +17,10 @@ export class Display {
   /** @type {Playback | undefined} */
   playback;
 
-  /** @type {Promise<void> | undefined} */
-  #opening;
   #parts;
   #headset;
 
-  /** @param {{player: Player, scene: Scene, stadium: Stadium, look: Look, controls: Controls, loudness: Loudness}} parts */
+  /** @param {{player: Player, decoders: Decoders, scene: Scene, stadium: Stadium, look: Look, controls: Controls, loudness: Loudness}} parts */
   constructor(parts) {
     const { player, scene, look, controls } = parts;
     this.#parts = parts;
@@ -48,7 +46,7 @@ export class Display {
       this.playback?.sound?.stop();
       this.#headset.leave(); // The reason is on the page.
     } else if (video) {
-      this.#opening ??= this.#open(video);
+      if (!this.playback) this.#open(video);
       this.playback?.follow(playhead, look, nowMs);
       if (this.playback) player.limitTiles(this.playback.film.mostTiles);
       player.stop(this.playback?.film.failure);
@@ -64,13 +62,13 @@ export class Display {
   }
 
   /** @param {VideoFormat} format */
-  async #open(format) {
-    const { player, scene, loudness } = this.#parts;
+  #open(format) {
+    const { player, decoders, scene, loudness } = this.#parts;
     try {
-      this.playback = new Playback(format, await decoderConfig(format), player.buffer, loudness);
+      this.playback = new Playback(format, /** @type {VideoDecoderConfig} */ (decoders.config(format)), player.buffer, loudness);
       scene.show(this.playback.surface);
     } catch (error) {
-      player.stop(error instanceof ViewerError ? error : new ViewerError('no-codec', String(error)));
+      player.stop(new ViewerError('no-codec', String(error)));
     }
   }
 }

@@ -38,7 +38,7 @@ byId('show-figures').addEventListener('click', () => {
   byId('show-figures').setAttribute('aria-expanded', String(figuresAreOpen()));
 });
 
-/** @param {Player} player @param {Look} look @param {Uint8Array} drawnLevels */
+/** @param {Player} player @param {Look} look @param {Uint8Array | undefined} drawnLevels */
 export function showFigures(player, { gaze, lens }, drawnLevels) {
   const { playhead, buffer, trace, status, trouble, renewals } = player;
   const { site, lostChunks } = status;

@@ -10,6 +10,7 @@ import { Trace } from './trace.js';
 /** @import { WebHost } from './core.js' */
 /** @import { Viewing } from './memory.js' */
 /** @import { Lens, Pose } from './sphere.js' */
+/** @import { Decoders } from './video/decoders.js' */
 
 /** After a longer gap between ticks, the page was held up, and what the sites have said meanwhile may be unread. */
 const HELD_UP_MS = 300;
@@ -41,8 +42,8 @@ export class Player {
   #pass;
   #core;
 
-  /** @param {Viewing} viewing @param {boolean} unseen @param {number} nowMs */
-  constructor({ show, twin = '', pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing = false, routed = false, positionMs, paused = false }, unseen, nowMs) {
+  /** @param {Viewing} viewing @param {Decoders} decoders @param {boolean} unseen @param {number} nowMs */
+  constructor({ show, twin = '', pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing = false, routed = false, positionMs, paused = false }, decoders, unseen, nowMs) {
     const sockets = new Sockets({
       heard: (socket, bytes) => {
         const atMs = performance.now();
@@ -52,7 +53,7 @@ export class Player {
       ended: socket => this.#core.closed(socket, performance.now()),
     });
     const setup = { pass, show, twin, sites, refuges, heardOf, lastSite, inShowing, routed, positionMs };
-    this.#core = new WebPlayer(setup, this.#host(sockets, twin !== ''), nowMs);
+    this.#core = new WebPlayer(setup, this.#host(sockets, decoders, twin !== ''), nowMs);
     this.#tickedAtMs = nowMs;
     this.#pass = pass;
     this.trace.restore(unsaved, chunk => this.#core.restore(signed(chunk)));
@@ -103,10 +104,10 @@ export class Player {
 
   /**
    * Poses come with frames. Read on a timer of another period, a steady turn would seem to jerk.
-   * @param {Pose} gaze @param {Lens} lens @param {Bytes} drawnLevels of each tile on screen @param {number} nowMs
+   * @param {Pose} gaze @param {Lens} lens @param {Bytes | undefined} drawnLevels of each tile, if anything is on screen @param {number} nowMs
    */
   observe(gaze, lens, drawnLevels, nowMs) {
-    this.#turn(nowMs, () => this.#core.pose(gaze, lens, signed(drawnLevels), nowMs));
+    this.#turn(nowMs, () => this.#core.pose(gaze, lens, signed(drawnLevels ?? new Uint8Array()), nowMs));
   }
 
   /** @param {number} nowMs */
@@ -137,8 +138,8 @@ export class Player {
     this.#pass = this.status.pass;
   }
 
-  /** @param {Sockets} sockets @param {boolean} prefersAv1 @returns {WebHost} */
-  #host(sockets, prefersAv1) {
+  /** @param {Sockets} sockets @param {Decoders} decoders @param {boolean} prefersAv1 @returns {WebHost} */
+  #host(sockets, decoders, prefersAv1) {
     const setBack = (/** @type {ViewerError} */ error) => {
       this.#setback = { error, atMs: performance.now() };
     };
@@ -146,6 +147,7 @@ export class Player {
       dial: (socket, address, ticket, target) => sockets.dial(socket, address, ticket, target),
       send: (socket, message) => sockets.send(socket, unsigned(message)),
       hangUp: socket => sockets.close(socket),
+      whyUndecodable: video => decoders.whyNot(video),
       welcomed: (title, durationMs, video) => {
         this.title = title;
         this.playhead.durationMs = durationMs;
@@ -163,6 +165,7 @@ export class Player {
       chunkSettled: (key, saved) => this.trace.settled(key, saved),
       failed: (reason, cause) => {
         if (reason === 'superseded') this.failure = new ViewerError('watching-elsewhere', cause);
+        else if (reason === 'unsupported-codec') this.failure = new ViewerError('no-codec', cause);
         else if (reason === 'unknown-show' && prefersAv1 && this.video?.codec === 'AV1') this.failure = new ViewerError('av1-withdrawn', cause);
         else this.failure = refusal(reason, cause);
       },

@@ -102,9 +102,9 @@ export class Scene {
     return this.gl.isContextLost();
   }
 
-  /** Each tile's level on screen. A tile that has arrived, and was not decoded in time, has 0. */
+  /** Each tile's level on screen, unless that is blank. A tile that has arrived, and was not decoded in time, has 0. */
   get drawnLevels() {
-    return this.#surface.drawnLevels;
+    return this.#details && this.#surface.drawnLevels;
   }
 
   /** @param {Surface} surface */
@@ -151,7 +151,7 @@ export class Scene {
     if (!this.#details) return gl.clear(gl.COLOR_BUFFER_BIT);
     const texels = new Uint8Array(4 * TILES);
     for (const [tile, detail] of this.#details.entries()) {
-      const rgb = Number.parseInt(LEVEL_COLORS[this.drawnLevels[tile]].slice(1), 16);
+      const rgb = Number.parseInt(LEVEL_COLORS[this.#surface.drawnLevels[tile]].slice(1), 16);
       texels.set([rgb >> 16, rgb >> 8, rgb, detail], 4 * tile);
     }
     gl.activeTexture(gl.TEXTURE0 + TILES_UNIT);

@@ -83,10 +83,10 @@ final class ExperienceReporter {
     }
   }
 
-  /** For a player that may get no other turn. */
-  void sendLeaving(@Nullable SiteConnection playing, int moves, long nowUs) {
+  /** For a connection that may get no other. */
+  void sendLast(@Nullable SiteConnection playing, int moves, boolean leaving, long nowUs) {
     if (playing != null && playing.equals(taker)) {
-      send(playing, moves, true, nowUs);
+      send(playing, moves, leaving, nowUs);
       sentHere = true;
     }
   }

@@ -211,6 +211,10 @@ final class Failover {
     lastFailure = null;
   }
 
+  void giveUp(PlayerException why) {
+    verdict = why;
+  }
+
   long triesHomeAtUs() {
     return moves.triesHomeAtUs();
   }

@@ -33,6 +33,9 @@ final class PlayClock {
   /** Whether its showing has yet to have a chance to place the playhead. */
   private boolean unsteered;
 
+  /** By the device's wall clock, which may be wrong. */
+  private long guessedStartUs;
+
   private boolean siteIsShortOfCpu;
   private long playedUs;
   private long stalledUs;
@@ -86,8 +89,9 @@ final class PlayClock {
     }
   }
 
-  /** No stall is told of until {@link #hasBeenDueFor}, or until the playhead moves. */
-  void expectShowing() {
+  /** No stall is certain until {@link #hasBeenDueFor}, or until the playhead moves. */
+  void expectShowing(long guessUs) {
+    guessedStartUs = guessUs;
     startUntold = true;
     unsteered = true;
   }
@@ -140,6 +144,15 @@ final class PlayClock {
   /** The playhead stands still until then. */
   void startAt(long startAtUs) {
     atUs = startAtUs;
+  }
+
+  /**
+   * A start that is brought forward leaves time to decode. Once play has begun, it does nothing.
+   */
+  void shiftStart(long byUs, long nowUs) {
+    if (playedUs == 0) {
+      atUs = Math.max(atUs + byUs, Math.min(atUs, nowUs + Grid.DECODE_US));
+    }
   }
 
   /** Has the next advance gain or lose up to this much: one part in so many of its time at most. */
@@ -266,6 +279,15 @@ final class PlayClock {
 
   long stalledUs() {
     return isInDoubt() ? 0 : stalledUs;
+  }
+
+  /**
+   * Unlike {@link #stalledUs}, it falls if the showing starts later than the device has guessed.
+   */
+  long likelyStalledUs() {
+    return isInDoubt()
+        ? Math.max(0, Math.min(stalledUs, advancedToUs - guessedStartUs))
+        : stalledUs;
   }
 
   private boolean isInDoubt() {

@@ -111,11 +111,12 @@ public final class Player {
   }
 
   /**
-   * Says, before the first tick, that the ticket is for a showing. No stall and no end is then told
-   * of until a site has said when that starts.
+   * Says, before the first tick, that the ticket is for a showing. No stall and no end is then
+   * reported until a site has said when that starts, and {@link #stats} go by the device's guess of
+   * it.
    */
-  public void expectShowing() {
-    clock.expectShowing();
+  public void expectShowing(long guessedStartUs) {
+    clock.expectShowing(guessedStartUs);
   }
 
   /**
@@ -135,11 +136,10 @@ public final class Player {
     failover.sites().returnTo(lastAddress);
   }
 
-  /** Brings a start that is still to come forward to this time. */
-  public void startBy(long atUs, long nowUs) {
-    advance(nowUs);
-    if (nowUs + clock.waitUs(nowUs) > atUs) {
-      clock.startAt(atUs);
+  /** Makes the first picture due so much later, or sooner. A showing's start stays. */
+  public void shiftStart(long byUs, long nowUs) {
+    if (!showing.leads(nowUs)) {
+      clock.shiftStart(byUs, nowUs);
     }
   }
 
@@ -188,6 +188,7 @@ public final class Player {
     failover.content(still && !leaving && uploader.pending() == 0);
     PlayerException failure = failover.search(nowUs);
     if (failure != null) {
+      reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
       close();
       if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
         lastUpload = new LastUpload(failover.sitesForLastUpload(nowUs), uploader, new Opener());
@@ -204,7 +205,9 @@ public final class Player {
     pose(pose, null, nowUs);
   }
 
-  /** Takes the level that is on screen for each tile too, by which the viewing is scored. */
+  /**
+   * Takes what the viewing is scored by too: each tile's level on screen, or none if it is blank.
+   */
   public void pose(Pose pose, byte @Nullable [] drawnLevels, long nowUs) {
     advance(nowUs);
     bidding.observe(pose, nowUs);
@@ -255,6 +258,7 @@ public final class Player {
   public void replaceTicket(String ticket, long nowUs) {
     receiver.replaceTicket(ticket);
     stopWaitingForOldTicket(nowUs);
+    reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
     failover.closeToDialAgain();
     tick(nowUs);
   }
@@ -328,7 +332,7 @@ public final class Player {
   public void prepareToEnd(long nowUs) {
     advance(nowUs);
     uploader.cut();
-    reporter.sendLeaving(failover.playing(), receiver.moves(), nowUs);
+    reporter.sendLast(failover.playing(), receiver.moves(), true, nowUs);
   }
 
   /**
@@ -391,7 +395,7 @@ public final class Player {
         failover.playing() == null ? "" : receiver.site(),
         clock.positionUs(),
         bufferedUs(),
-        clock.stalledUs(),
+        clock.likelyStalledUs(),
         receivedBytes,
         meter.bytesPerSecond(),
         meter.roundTripUs(),
@@ -422,6 +426,9 @@ public final class Player {
     connection.receivedBytes += bytes;
     connection.heard(message, nowUs);
     reporter.receive(connection, message);
+    if (message instanceof SiteMessage.Goodbye && connection.equals(failover.playing())) {
+      reporter.sendLast(connection, receiver.moves(), leaving, nowUs);
+    }
     if (scheduled) {
       showing.receive(connection, failover.playing(), message, nowUs);
     }

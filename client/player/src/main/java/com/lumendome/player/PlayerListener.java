@@ -3,9 +3,18 @@ package com.lumendome.player;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import java.util.List;
+import java.util.Optional;
 
 /** Hears what a player does, on the player's thread. A listener must not call the player. */
 public interface PlayerListener {
+  /**
+   * Why the application could not show this, if so. The player then fails before it has bid, so no
+   * site takes its wait for a stall.
+   */
+  default Optional<String> whyUnplayable(Manifest manifest) {
+    return Optional.empty();
+  }
+
   /** A site has admitted the player, and sent the manifest that the ticket names. */
   default void welcomed(Manifest manifest) {}
 

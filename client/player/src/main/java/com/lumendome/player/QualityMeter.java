@@ -38,7 +38,10 @@ final class QualityMeter {
     return playedUs - sampledAtUs >= SAMPLE_US;
   }
 
-  /** Scores the time since the last sample. A segment with no PSNRs borrows the latest. */
+  /**
+   * Scores the time since the last sample. A segment with no PSNRs borrows the latest, and a blank
+   * screen has no levels.
+   */
   void sample(int segment, byte[] levels, Pose pose, long playedUs) {
     long ms = Math.min(playedUs / 1_000 - sampledAtUs / 1_000, MAX_SAMPLE_US / 1_000);
     sampledAtUs = playedUs;
@@ -47,8 +50,8 @@ final class QualityMeter {
       return;
     }
     VIEW.shares(pose, shares);
-    float mse = 0;
-    for (int tile = 0; tile < Grid.TILES; tile++) {
+    float mse = levels.length == 0 ? (float) Grid.mse(Grid.UNSHOWN_DB) : 0;
+    for (int tile = 0; tile < levels.length; tile++) {
       if (shares[tile] > 0) {
         mse += shares[tile] * MSES[psnrs.steps(tile, levels[tile])];
       }

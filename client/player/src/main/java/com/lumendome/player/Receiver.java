@@ -24,6 +24,7 @@ import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.SiteMessage.YourTurn;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each message from a site to the part of the player that it concerns. */
@@ -209,7 +210,11 @@ final class Receiver {
       return;
     }
     manifest = welcome.manifest();
-    if (failover.welcomed(connection, nowUs)) {
+    Optional<String> unplayable = listener.whyUnplayable(manifest);
+    if (unplayable.isPresent()) {
+      failover.giveUp(
+          new PlayerException(PlayerException.Kind.UNSUPPORTED_CODEC, unplayable.get()));
+    } else if (failover.welcomed(connection, nowUs)) {
       buffer.showLasts(welcome.manifest().segments());
       bidding.welcomed(welcome.manifest());
       listener.welcomed(welcome.manifest());

@@ -1,6 +1,7 @@
 package com.lumendome.player;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
 import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.CalibratedPredictor;
@@ -18,6 +19,7 @@ import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -36,6 +38,11 @@ final class PlayerRig implements Dialer, PlayerListener {
   final List<PlayerException> failures = new ArrayList<>();
   final Player player;
   Pose pose = Pose.FRONT;
+  Optional<String> whyUnplayable = Optional.empty();
+
+  /** Null if all that arrives is drawn. */
+  byte[] drawnLevels;
+
   long nowUs;
 
   final class Socket implements Connection {
@@ -202,7 +209,7 @@ final class PlayerRig implements Dialer, PlayerListener {
           socket.say(socket.ready);
         }
       }
-      player.pose(pose, nowUs);
+      player.pose(pose, drawnLevels, nowUs);
     }
   }
 
@@ -215,6 +222,11 @@ final class PlayerRig implements Dialer, PlayerListener {
     Socket socket = new Socket(address, hello);
     (hello.counter() == 0 ? standbys : sockets).add(socket);
     return socket;
+  }
+
+  @Override
+  public Optional<String> whyUnplayable(Manifest manifest) {
+    return whyUnplayable;
   }
 
   @Override

@@ -171,7 +171,7 @@ class ShowingClockTest {
   @CsvSource({"8, WAITING", "-20, WAITING", "-90000, ENDED"})
   void aKeptPlaceAtTheEndIsTheEndOnlyIfTheShowingIsOver(int startS, PlaybackState state) {
     PlayerRig back = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
-    back.player.expectShowing();
+    back.player.expectShowing(3_600_000_000L);
     back.player.seek(PlayerRig.SHOW.catalog.manifest().segments() * 1_000_000L, 0, 0);
     PlayerRig.Socket home = back.last().welcome();
     assertThat(back.player.ended()).as("at the welcome").isFalse();
@@ -188,7 +188,7 @@ class ShowingClockTest {
 
   @Test
   void aSlowWayIntoTheLobbyIsNoStall() {
-    rig.player.expectShowing();
+    rig.player.expectShowing(8_000_000);
     site.say(new ReportTaken(0));
     rig.runTo(4_000);
     assertThat(rig.player.stats().stalledUs()).isZero();
@@ -204,7 +204,7 @@ class ShowingClockTest {
   @Test
   void aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart() {
     PlayerRig waiting = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
-    waiting.player.expectShowing();
+    waiting.player.expectShowing(3_600_000_000L);
     waiting.last().hedging().say(new Beat(0, 0, 0, Standing.WAITING, false));
     waiting.last().say(new ShowingStart(6_000_000));
     waiting.runTo(5_990);
@@ -212,6 +212,34 @@ class ShowingClockTest {
 
     waiting.runTo(26_000);
     assertThat(waiting.player.stats().stalledUs()).isCloseTo(20_000_000, within(10_000L));
+  }
+
+  @Test
+  void aPlayerThatNoSiteAnswersCountsItsStallByTheDevicesClock() {
+    PlayerRig unheard = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
+    unheard.player.expectShowing(6_000_000);
+    unheard.runTo(6_000);
+    assertThat(unheard.player.stats().stalledUs()).isZero();
+
+    unheard.runTo(26_000);
+    assertThat(unheard.player.stats().stalledUs()).isEqualTo(20_000_000);
+  }
+
+  @Test
+  void aDeviceWhoseClockIsFastReportsNoStallAndIsCorrected() {
+    rig.player.expectShowing(-3_600_000_000L);
+    site.say(new ReportTaken(0));
+    rig.runTo(3_000);
+    site.base(0, 10);
+    rig.player.pause(rig.nowUs);
+    rig.runTo(4_000);
+    assertThat(rig.player.stats().stalledUs()).isPositive();
+    assertThat(site.sent(ViewerMessage.Report.class))
+        .isNotEmpty()
+        .allMatch(it -> it.total().stalledMs() == 0);
+
+    site.say(new ShowingStart(8_000_000));
+    assertThat(rig.player.stats().stalledUs()).isZero();
   }
 
   @Test
@@ -250,7 +278,7 @@ class ShowingClockTest {
 
   @Test
   void soDoesOneThatIsUnseenThoughItHasThePictureOfThatPlaceBeforeItHearsOfTheStart() {
-    rig.player.expectShowing();
+    rig.player.expectShowing(3_600_000_000L);
     rig.player.seek(20_000_000, rig.nowUs, rig.nowUs);
     rig.player.seen(false, rig.nowUs);
     site.base(20, 25);
@@ -268,7 +296,7 @@ class ShowingClockTest {
   @Test
   void aKeptPlaceIsNotPlayedThoughItsPictureComesWithTheManifest() {
     PlayerRig back = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
-    back.player.expectShowing();
+    back.player.expectShowing(3_600_000_000L);
     back.player.seek(30_000_000, 0, 0);
     back.runTo(1_000);
     PlayerRig.Socket home = back.last().hedging();

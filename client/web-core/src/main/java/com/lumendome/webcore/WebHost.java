@@ -13,6 +13,9 @@ public interface WebHost extends JSObject {
 
   void hangUp(int socket);
 
+  /** Empty if the browser can decode it. */
+  String whyUndecodable(WebFormat video);
+
   void welcomed(String title, int durationMs, @Nullable WebFormat video);
 
   void baseReady(int segment, Int8Array bytes);

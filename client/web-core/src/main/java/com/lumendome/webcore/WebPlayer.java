@@ -21,47 +21,46 @@ import org.teavm.jso.typedarrays.Int8Array;
 
 /** A {@link Player} for the page, which calls it with the time of {@code performance.now()}. */
 public final class WebPlayer {
-  /** Time for the first tiles to arrive, at the start and after a seek. */
-  private static final long LEAD_US = 600_000;
-
-  /** The same with the search for a home before it. */
-  private static final long LONGEST_LEAD_US = 1_000_000;
-
   private final Predictor predictor = new FrugalPredictor();
   private final WebHost host;
   private final WebWiring wiring;
   private final Player player;
-  private boolean hasHome;
+  private final WebStart start;
   private long nowUs;
 
   /** It dials at the first tick. */
   @JSExport
   public WebPlayer(WebSetup setup, WebHost host, double nowMs) {
     this.host = host;
-    wiring = new WebWiring(host);
-    long startAtUs = at(nowMs) + LONGEST_LEAD_US;
+    nowUs = (long) (nowMs * 1_000);
+    start = new WebStart(nowUs);
+    wiring = new WebWiring(host, start);
     long positionUs = positionUs(setup.getPositionMs());
     player =
         new Player(
-            config(setup), predictor, wiring, wiring, new WebRandomness(), positionUs, startAtUs);
+            config(setup),
+            predictor,
+            wiring,
+            wiring,
+            new WebRandomness(),
+            positionUs,
+            start.atUs());
     player.recall(List.of(setup.getHeardOf()), setup.getLastSite());
     if (setup.isInShowing()) {
-      player.expectShowing();
+      player.expectShowing(Long.MAX_VALUE / 2); // The page shows no stall time.
     }
   }
 
   @JSExport
   public void tick(double nowMs) {
     player.tick(at(nowMs));
-    startOnceHomeIsFound();
   }
 
-  /** Takes the level of each tile that is on screen too. */
+  /** Takes the level of each tile that is on screen too, or none if it is blank. */
   @JSExport
   public void pose(WebView.Gaze gaze, WebView.Shape shape, Int8Array drawnLevels, double nowMs) {
     predictor.lens(WebView.lens(shape));
     player.pose(WebView.pose(gaze), drawnLevels.toJavaArray(), at(nowMs));
-    startOnceHomeIsFound();
   }
 
   /** The player keeps the bytes. */
@@ -83,7 +82,6 @@ public final class WebPlayer {
       host.dismissed(WebWiring.word(goodbye.reason()), goodbye.cause());
     }
     player.receive(from, message, at(nowMs));
-    startOnceHomeIsFound();
   }
 
   @JSExport
@@ -116,8 +114,7 @@ public final class WebPlayer {
 
   @JSExport
   public void seek(double positionMs, double nowMs) {
-    hasHome = true;
-    player.seek(positionUs(positionMs), at(nowMs) + LEAD_US, nowUs);
+    player.seek(positionUs(positionMs), at(nowMs) + WebStart.LEAD_US, nowUs);
   }
 
   @JSExport
@@ -151,16 +148,10 @@ public final class WebPlayer {
     player.close();
   }
 
-  private void startOnceHomeIsFound() {
-    if (!hasHome && wiring.hasHome()) {
-      hasHome = true;
-      player.startBy(nowUs + LEAD_US, nowUs);
-    }
-  }
-
   /** The player's time never goes back, though a caller's reading may be a little old. */
   private long at(double nowMs) {
     nowUs = Math.max(nowUs, (long) (nowMs * 1_000));
+    start.follow(player, nowUs);
     return nowUs;
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.teavm.jso.typedarrays.Int8Array;
 
@@ -27,20 +28,16 @@ final class WebWiring implements Dialer, PlayerListener {
   private final WebHost host;
   private final Map<Integer, Connection> open = new HashMap<>();
   private int dials;
-  private boolean hasHome;
+  private final WebStart start;
 
-  WebWiring(WebHost host) {
+  WebWiring(WebHost host, WebStart start) {
+    this.start = start;
     this.host = host;
   }
 
   /** Null once the player has closed it. */
   @Nullable Connection socket(int number) {
     return open.get(number);
-  }
-
-  /** Whether any search for a home is over. */
-  boolean hasHome() {
-    return hasHome;
   }
 
   @Override
@@ -65,10 +62,19 @@ final class WebWiring implements Dialer, PlayerListener {
           }
         };
     open.put(number, socket);
-    hasHome |= !hello.can(Ability.ROUTE);
+    if (!hello.can(Ability.ROUTE)) {
+      start.homeFound();
+    }
     // A site can renew the ticket with any text, so the page escapes it.
     host.dial(number, address, ticket, ViewerCodec.target("", hello));
     return socket;
+  }
+
+  @Override
+  public Optional<String> whyUnplayable(Manifest manifest) {
+    VideoFormat video = manifest.video();
+    String why = video == null ? "" : host.whyUndecodable(WebFormat.of(video));
+    return why.isEmpty() ? Optional.empty() : Optional.of(why);
   }
 
   @Override
@@ -82,6 +88,7 @@ final class WebWiring implements Dialer, PlayerListener {
 
   @Override
   public void baseReady(List<Tile> tiles, long nowUs) {
+    start.pictureCame();
     ByteBuffer joined =
         ByteBuffer.allocate(tiles.stream().mapToInt(cut -> bytes(cut).remaining()).sum());
     tiles.forEach(cut -> joined.put(bytes(cut).duplicate()));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Pose;
 import com.lumendome.node.http.Json;
@@ -242,6 +243,84 @@ class BrowserVideoIT {
         browser.awaitText("#error", "^This browser cannot decode the video Open .* Chrome or Edge");
       }
     }
+  }
+
+  @Test
+  void aSlowPageThatCannotDecodeLeavesNoRecordOfAStall() throws Exception {
+    String slow =
+        """
+        window.WebSocket = class extends WebSocket {
+          constructor(url) {
+            super(url);
+            for (const untilMs = performance.now() + (window.dialed ? 0 : 900); performance.now() < untilMs;);
+            window.dialed = true;
+          }
+        };
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(slow + "delete window.VideoDecoder")) {
+      browser.open(link("gil"));
+      browser.awaitText("#error", "^This browser cannot decode the video");
+    }
+    browser.open(URI.create("about:blank"));
+    try (AutoCloseable _ = browser.beforeEachPage(slow)) {
+      play("hal");
+    }
+
+    assertThat(recordOnLeaving("hal").msd()).isGreaterThan(900);
+    assertThat(records("gil")).isEmpty();
+  }
+
+  @Test
+  void tilesThatArriveAndAreNeverDecodedCountInNeitherTheLevelNorTheRecord() throws Exception {
+    String baseOnly =
+        """
+        const { postMessage: post } = Worker.prototype;
+        Worker.prototype.postMessage = function (order, moved) {
+          post.call(this, { ...order, news: order.news?.filter(({ part }) => part < 0) }, moved);
+        };
+        """;
+    String noSharpTiles =
+        """
+        const { send } = WebSocket.prototype;
+        WebSocket.prototype.send = function (bytes) {
+          if (bytes[0] === 1) bytes[36] = 0; // A bid's sharpest level.
+          send.call(this, bytes);
+        };
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(baseOnly)) {
+      play("ida");
+    }
+    browser.awaitTrue("checked.textContent > 50 && seek.valueAsNumber > 5");
+    assertThat(browser.number("level.textContent")).isZero();
+    double undecodedDb = recordOnLeaving("ida").qualityDb();
+    try (AutoCloseable _ = browser.beforeEachPage(noSharpTiles)) {
+      play("jo");
+    }
+    browser.awaitTrue("seek.valueAsNumber > 5");
+    assertThat(browser.number("checked.textContent")).isZero();
+
+    // A sharp picture of this film has over 10 dB more. A late first frame takes a little off
+    // either.
+    assertThat(undecodedDb).isCloseTo(recordOnLeaving("jo").qualityDb(), within(3.));
+  }
+
+  private static ViewingRecord recordOnLeaving(String viewer) {
+    browser.driver.executeScript("dispatchEvent(new Event('pagehide'))");
+    browser.await(
+        () ->
+            assertThat(records(viewer)).map(ViewingRecord::end).containsAnyOf("left", "finished"));
+    ViewingRecord record = records(viewer).getFirst();
+    browser.open(URI.create("about:blank"));
+    return record;
+  }
+
+  private static List<ViewingRecord> records(String viewer) {
+    return InProcess.lumen(
+            folder.resolve("cluster.yaml"), 0, "viewings", "--json", "--viewer", viewer)
+        .lines()
+        .filter(line -> line.startsWith("{"))
+        .map(line -> Json.MAPPER.readValue(line, ViewingRecord.class))
+        .toList();
   }
 
   /**

@@ -145,7 +145,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(ClockExchange|CachedShowFolder|NodeTickets|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|CopyLabel|origin.TicketOffice|ShowingOffice|TraceServer|RestartWitness|Warmer|WarmingDesk|SitePlacement)")
+              ".*\\.(ClockExchange|CachedShowFolder|NodeTickets|TicketText|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|CopyLabel|origin.TicketOffice|ShowingOffice|TraceServer|RestartWitness|Warmer|WarmingDesk|SitePlacement)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()

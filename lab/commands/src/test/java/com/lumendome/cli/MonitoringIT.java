@@ -11,6 +11,7 @@ import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.OperatorClient;
+import com.lumendome.player.PlaybackState;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
 import java.io.IOException;
@@ -131,7 +132,7 @@ class MonitoringIT {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void prometheusTakesTheRulesAndFiresOneForAnOutage() throws Exception {
     Prometheus.assumeInstalled();
     Launched.start(
@@ -151,6 +152,28 @@ class MonitoringIT {
                       .isNotEmpty()
                       .containsOnly("ok"));
     }
+  }
+
+  @Test
+  @Order(3)
+  void aViewingThatTheSiteEndsIsRecordedWithItsLastReport() {
+    try (HeadsetPlayer cy = watching("cy");
+        HeadsetPlayer di = watching("di")) {
+      List<HeadsetPlayer> both = List.of(cy, di);
+      play(both, () -> both.stream().allMatch(it -> it.stats().positionUs() > 2_000_000));
+      try (HeadsetPlayer _ = watching("cy")) {
+        play(both, () -> cy.state() == PlaybackState.STOPPED);
+      }
+      int reportsBefore = viewings("--viewer", "di").getFirst().sn();
+      lumen(0, "revoke", "--viewer", "di");
+
+      assertThat(ended("cy", "superseded").playedMs()).isEqualTo(cy.stats().positionUs() / 1_000);
+      assertThat(ended("di", "bad_ticket").sn()).isGreaterThan(reportsBefore);
+    }
+  }
+
+  private static ViewingRecord ended(String viewer, String how) {
+    return await().until(() -> viewings("--viewer", viewer).getFirst(), it -> it.end().equals(how));
   }
 
   private static void assertHelp(String metrics) {

@@ -119,7 +119,9 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.joinLate(startAtUs);
     }
     if (TicketText.namesShowing(viewing.ticket)) {
-      player.expectShowing();
+      Duration untilStart =
+          TicketText.untilShowing(viewing.ticket).orElse(Duration.ofSeconds(MAX_S));
+      player.expectShowing(nowUs() + micros(untilStart));
     }
     plainAllowed = viewing.sites.get(0).startsWith("ws:");
     snapshot = snapshot(nowUs());
@@ -398,22 +400,21 @@ public final class HeadsetPlayer implements AutoCloseable {
     }
 
     @Override
-    public void welcomed(Manifest manifest) {
+    public Optional<String> whyUnplayable(Manifest manifest) {
       show = ShowInfo.of(manifest);
       VideoFormat video = manifest.video();
       if (video != null && !codecs.contains(video.codec())) {
-        cannotShow(
+        return Optional.of(
             "this show is in " + video.codec().label() + ", which this player cannot decode");
       } else if (video != null && video.eyes() == 2 && !twoEyes) {
-        cannotShow("this show has a picture for each eye, which this player cannot draw");
-      } else {
-        feed.format(video);
+        return Optional.of("this show has a picture for each eye, which this player cannot draw");
       }
+      return Optional.empty();
     }
 
-    private void cannotShow(String why) {
-      failure = new PlayerException(PlayerException.Kind.UNSUPPORTED_CODEC, why);
-      post(HeadsetPlayer.this::stop);
+    @Override
+    public void welcomed(Manifest manifest) {
+      feed.format(manifest.video());
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import com.lumendome.player.PlayerException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.Optional;
@@ -24,6 +25,9 @@ final class TicketText {
       Pattern.compile("[{,]\\s*\"sub\"\\s*:\\s*\"((?:[^\"\\\\]|\\\\.)*+)\"");
   private static final Pattern OPENS =
       Pattern.compile("[{,]\\s*\"nbf\"\\s*:\\s*(\\d{1,12})\\s*[,}]");
+
+  private static final Pattern START =
+      Pattern.compile("[{,]\\s*\"start_ms\"\\s*:\\s*(\\d{1,15})\\s*[,}]");
 
   private static final Pattern SHOWING =
       Pattern.compile(VIEWER.pattern().replace("sub", "showing"));
@@ -51,6 +55,12 @@ final class TicketText {
 
   static Optional<Instant> opensAt(String ticket) {
     return claim(ticket, OPENS).map(seconds -> Instant.ofEpochSecond(Long.parseLong(seconds)));
+  }
+
+  /** By the device's wall clock, so it may inform a figure, and never a deadline or a report. */
+  static Optional<Duration> untilShowing(String ticket) {
+    return claim(ticket, START)
+        .map(ms -> Duration.ofMillis(Long.parseLong(ms) - System.currentTimeMillis()));
   }
 
   private static Optional<String> claim(String ticket, Pattern name) {

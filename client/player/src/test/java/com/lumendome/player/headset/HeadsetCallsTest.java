@@ -9,7 +9,6 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Pose;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.player.PlaybackState;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,10 +53,15 @@ class HeadsetCallsTest implements Transport.Socket {
   }
 
   @Test
-  @KnownBug(journal = "unanswered-showing-has-no-stall", failsWith = "stall since the start")
   void theWaitForAShowingThatHasStartedIsAStall() throws InterruptedException {
     String gala = ",\"showing\":\"gala\",\"start_ms\":" + System.currentTimeMillis();
     assertThat(stalledUsBySecondDial(ticket(gala))).as("stall since the start").isPositive();
+  }
+
+  @Test
+  void theWaitForAShowingThatIsStillToComeIsNone() throws InterruptedException {
+    String gala = ",\"showing\":\"gala\",\"start_ms\":" + (System.currentTimeMillis() + 600_000);
+    assertThat(stalledUsBySecondDial(ticket(gala))).isZero();
   }
 
   private long stalledUsBySecondDial(String ticket) throws InterruptedException {

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Listens to one connection, on its network thread, and tells the {@link Viewings} what matters. A
- * <em>stay</em> runs from a hello or a start until a rest, a goodbye or the connection's end.
+ * <em>stay</em> runs from a hello or a start until a rest, the report that answers a goodbye, or
+ * the connection's end.
  */
 public final class ViewingTap {
   /** As often as a player reports. */
@@ -57,6 +58,10 @@ public final class ViewingTap {
     @Nullable PlayheadWatch watch;
     @Nullable Bid bid;
     @Nullable Report report;
+
+    /** Said, and yet to be answered with a last report. */
+    @Nullable Goodbye goodbye;
+
     boolean justReported;
     long estimateAtUs;
     long sketchedUs;
@@ -108,7 +113,11 @@ public final class ViewingTap {
     if (stay != null && stay.bid == null && !NO_REFUSALS.contains(goodbye.reason())) {
       viewings.refused(viewer, show, goodbye.cause());
     }
-    end(Ending.of(goodbye.reason()), goodbye.cause());
+    if (stay != null && stay.bid != null && stay.hello.can(Ability.REPORT)) {
+      stay.goodbye = stay.goodbye == null ? goodbye : stay.goodbye;
+    } else {
+      end(Ending.of(goodbye.reason()), goodbye.cause());
+    }
   }
 
   public void fellBackTo(Digest sold) {
@@ -185,7 +194,7 @@ public final class ViewingTap {
       judge.catchUp(now.lastBid(), clockUs.getAsLong());
       viewings.report(key(viewing), this, report, now.lastBid());
       viewings.dropSketch(this);
-      if (report.leaving()) {
+      if (report.leaving() || now.goodbye != null) {
         end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
       }
     }
@@ -211,7 +220,13 @@ public final class ViewingTap {
     }
   }
 
+  /** A goodbye that the site has said is the ending, whatever has followed it. */
   private void end(Ending ending, @Nullable String cause) {
+    Goodbye said = stay == null ? null : stay.goodbye;
+    endAs(said == null ? ending : Ending.of(said.reason()), said == null ? cause : said.cause());
+  }
+
+  private void endAs(Ending ending, @Nullable String cause) {
     Stay ended = stay;
     stay = null;
     viewings.dropSketch(this);

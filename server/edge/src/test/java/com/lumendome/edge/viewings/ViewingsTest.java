@@ -97,6 +97,24 @@ class ViewingsTest {
     assertThat(site.totals().starts()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theReportThatAnswersAGoodbyeIsRecordedAndTheGoodbyeStaysTheEnding(boolean leaving) {
+    ViewingTap tap = reporter("ann");
+    Experience blurred = new Experience(300, 100, 0, 0, 0, 100, 100 * 3_000);
+    tap.received(report(1, false, blurred, Experience.NONE));
+    nowUs += 5_000_000;
+    tap.told(new Goodbye(Reason.SUPERSEDED, 2, "newer"));
+    tap.received(report(2, leaving, experience(5_100, 0, 0), blurred));
+    tap.closed();
+    nowUs += 10_000_000;
+
+    assertThat(site.takeEnded())
+        .extracting("sn", "playedMs", "qualityDb", "end", "cause")
+        .containsExactly(tuple(2, 5_100, 40.0, "superseded", "newer"));
+    assertThat(site.totals().playedSeconds()).isEqualTo(5.1);
+  }
+
   @Test
   void theStallOfAPlayerThatDoesNotReportIsReadFromItsBids() {
     ViewingTap tap = site.tap("old", SHOW, hello(Set.of()));

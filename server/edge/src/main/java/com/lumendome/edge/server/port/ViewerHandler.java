@@ -37,6 +37,7 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Channel channel;
   private final Hello hello;
   private Runnable stopWatching;
+  private boolean canReport;
   private byte @Nullable [] ping;
   private @Nullable Future<?> expiry;
 
@@ -47,6 +48,7 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     visit.countBytesWith(link::messageBytes);
     link.tellOfGoodbyes(visit::told);
     this.hello = hello;
+    canReport = hello.can(Ability.REPORT);
     stopWatching = watch(watcher);
     channel
         .closeFuture()
@@ -103,7 +105,14 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   protected void channelRead0(ChannelHandlerContext context, WebSocketFrame frame) {
     if (frame instanceof CloseWebSocketFrame) {
       link.end();
+      link.stopAwaitingLastReport();
       context.close();
+    } else if (link.awaitsLastReport()) {
+      if (frame instanceof BinaryWebSocketFrame
+          && ViewerCodec.decode(frame.content().nioBuffer()) instanceof ViewerMessage.Report last) {
+        visit.receive(last);
+        link.stopAwaitingLastReport();
+      }
     } else if (!link.hasEnded()) {
       switch (frame) {
         case BinaryWebSocketFrame _ -> pass(ViewerCodec.decode(frame.content().nioBuffer()));
@@ -115,8 +124,11 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   }
 
   private void pass(ViewerMessage message) {
-    if (message instanceof ViewerMessage.Start) {
+    if (message instanceof ViewerMessage.Start(Hello latest)) {
       cancelExpiry();
+      canReport = latest.can(Ability.REPORT);
+    } else if (message instanceof Bid || message instanceof ViewerMessage.Rest) {
+      link.expectLastReport(canReport && message instanceof Bid);
     }
     if (message instanceof Bid bid && bid.urgent()) {
       link.answers.urgentBidRead(bid.number());

@@ -53,6 +53,9 @@ public final class SocketLink implements ViewerLink {
   private volatile Optional<Digest> sold = Optional.empty();
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
+  private boolean reports; // the event loop only
+  private boolean awaitsReport; // the event loop only
+
   // The site's thread only.
   private long sentBytes;
   private WriteQueue.@Nullable Write lastWrite;
@@ -157,12 +160,12 @@ public final class SocketLink implements ViewerLink {
     return ended;
   }
 
-  /** On the event loop: ends the connection without the site, and reads no more of it. */
+  /** On the event loop: ends the connection without the site, and reads only a last report. */
   public void cut(Cut cut, Goodbye goodbye) {
     if (!ended) {
       meters.count(cut);
-      goodbyes.accept(goodbye);
-      channel.config().setAutoRead(false);
+      said(goodbye);
+      channel.config().setAutoRead(awaitsReport);
       List<SiteMessage> last = List.of(goodbye);
       channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
       end();
@@ -173,9 +176,45 @@ public final class SocketLink implements ViewerLink {
   public void end() {
     if (!ended) {
       ended = true;
-      channel.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
-      channel.eventLoop().schedule(this::drop, LINGER_MS, MILLISECONDS);
+      if (awaitsReport) {
+        channel.flush(); // A browser sends nothing more once it has the closing frame.
+      } else {
+        sayClose();
+      }
+      channel.eventLoop().schedule(this::stopLingering, LINGER_MS, MILLISECONDS);
     }
+  }
+
+  /** On the event loop: whether the viewer would answer a goodbye with its last report. */
+  public void expectLastReport(boolean expected) {
+    reports = expected;
+  }
+
+  /** On the event loop. */
+  public boolean awaitsLastReport() {
+    return ended && awaitsReport;
+  }
+
+  /** On the event loop. */
+  public void stopAwaitingLastReport() {
+    if (awaitsLastReport()) {
+      awaitsReport = false;
+      sayClose();
+    }
+  }
+
+  private void said(Goodbye goodbye) {
+    goodbyes.accept(goodbye);
+    awaitsReport = reports && goodbye.reason() != SiteMessage.Reason.BAD_MESSAGE;
+  }
+
+  private void sayClose() {
+    channel.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+  }
+
+  private void stopLingering() {
+    stopAwaitingLastReport();
+    drop();
   }
 
   /** Closes below TLS, which would first wait for a viewer that does not read. */
@@ -198,7 +237,7 @@ public final class SocketLink implements ViewerLink {
             if (!ended && channel.isActive()) {
               writeOrDrop(read, read.size() == burst.size() ? bound : Bursts.bound(read));
               if (burst.getLast() instanceof Goodbye goodbye) {
-                goodbyes.accept(goodbye);
+                said(goodbye);
               }
             }
           });
