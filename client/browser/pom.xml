@@ -15,8 +15,6 @@
   <properties>
     <esbuild.version>0.25.10</esbuild.version>
     <esbuild>${project.build.directory}/esbuild</esbuild>
-    <sha256.version>0.11.1</sha256.version>
-    <parts>${project.build.directory}/core</parts>
     <viewer>${project.build.outputDirectory}/viewer</viewer>
   </properties>
 
@@ -26,11 +24,6 @@
       <artifactId>lumen-web-core</artifactId>
       <version>${project.version}</version>
       <scope>provided</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.webjars.npm</groupId>
-      <artifactId>js-sha256</artifactId>
-      <version>${sha256.version}</version>
     </dependency>
   </dependencies>
 
@@ -60,22 +53,13 @@
                       classpathref="maven.plugin.classpath"/>
                 </copy>
                 <chmod file="${esbuild}" perm="+x"/>
-                <copy todir="${parts}" overwrite="true">
-                  <javaresource name="compiled-core.js" classpathref="maven.compile.classpath"/>
+                <copy todir="${viewer}" overwrite="true">
+                  <javaresource name="core.js" classpathref="maven.compile.classpath"/>
                 </copy>
-                <copy tofile="${parts}/sha256.cjs" overwrite="true">
-                  <javaresource name="META-INF/resources/webjars/js-sha256/${sha256.version}/src/sha256.js"
-                      classpathref="maven.compile.classpath"/>
-                </copy>
-                <exec executable="${esbuild}" dir="${parts}" failonerror="true">
-                  <arg line="compiled-core.js --bundle --format=esm --log-level=error --alias:js-sha256=./sha256.cjs"/>
-                  <arg line="--external:crypto --external:buffer"/>
-                  <arg value="--banner:js=/*! Holds parts of TeaVM's class library, under the Apache License 2.0. */"/>
-                  <arg value="--outfile=${viewer}/core.js"/>
-                </exec>
                 <exec executable="${esbuild}" failonerror="true">
                   <arg file="${viewer}/app.js"/>
-                  <arg line="--bundle --format=esm --minify --log-level=error"/>
+                  <arg line="--bundle --format=esm --minify --log-level=warning"/>
+                  <arg value="--banner:js=/*! Holds parts of TeaVM's class library, under the Apache License 2.0. */"/>
                   <arg value="--outfile=${viewer}/bundle.js"/>
                 </exec>
               </target>

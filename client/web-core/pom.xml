@@ -15,7 +15,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <teavm.version>0.16.0</teavm.version>
-    <script>${project.build.outputDirectory}/compiled-core.js</script>
+    <script>${project.build.outputDirectory}/core.js</script>
   </properties>
 
   <dependencies>

@@ -11,7 +11,6 @@ import { showMessage } from './messages.js';
 import { untilOpen } from './opening.js';
 import { Player } from './player.js';
 import { Scene } from './scene.js';
-import { Stadium } from './stadium.js';
 import { Status } from './status.js';
 import { Decoders } from './video/decoders.js';
 
@@ -32,22 +31,21 @@ async function start() {
   fill({ viewer: viewing.viewer });
   const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector('canvas'));
   const finding = Decoders.find();
-  const stadium = new Stadium();
-  const scene = new Scene(canvas, stadium);
+  const scene = new Scene(canvas);
   if (viewing.opensAtMs && viewing.pass === viewing.ticket) await untilOpen(viewing);
   document.body.dataset.state = 'loading';
   document.body.classList.add('waiting');
   const decoders = await finding;
   const twin = viewing.twin && (await decoders.prefersAv1()) ? viewing.twin : undefined;
-  play({ ...viewing, twin }, decoders, scene, stadium, new Look(canvas, viewing.gaze), note);
+  play({ ...viewing, twin }, decoders, scene, new Look(canvas, viewing.gaze), note);
 }
 
-/** @param {Viewing} viewing @param {Decoders} decoders @param {Scene} scene @param {Stadium} stadium @param {Look} look @param {(progress: Partial<Progress>) => void} note */
-function play(viewing, decoders, scene, stadium, look, note) {
+/** @param {Viewing} viewing @param {Decoders} decoders @param {Scene} scene @param {Look} look @param {(progress: Partial<Progress>) => void} note */
+function play(viewing, decoders, scene, look, note) {
   const player = new Player(viewing, decoders, document.hidden, performance.now());
   const { playhead } = player;
   const controls = new Controls(player, look);
-  const display = new Display({ player, decoders, scene, stadium, look, controls, loudness: viewing.loudness });
+  const display = new Display({ player, decoders, scene, look, controls, loudness: viewing.loudness });
   const status = new Status(player, scene);
   let { paused } = playhead;
 

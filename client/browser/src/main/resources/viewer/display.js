@@ -1,13 +1,13 @@
 import { ViewerError } from './error.js';
 import { figuresAreOpen } from './figures.js';
 import { Headset } from './headset.js';
+import { Stadium } from './stadium.js';
 import { Playback } from './video/playback.js';
 
 /** @import { Controls } from './controls.js' */
 /** @import { Look } from './look.js' */
 /** @import { Player } from './player.js' */
 /** @import { Scene } from './scene.js' */
-/** @import { Stadium } from './stadium.js' */
 /** @import { Decoders } from './video/decoders.js' */
 /** @import { VideoFormat } from './video/format.js' */
 /** @import { Loudness } from './video/volume.js' */
@@ -17,10 +17,12 @@ export class Display {
   /** @type {Playback | undefined} */
   playback;
 
+  /** @type {Stadium | undefined} */
+  #stadium;
   #parts;
   #headset;
 
-  /** @param {{player: Player, decoders: Decoders, scene: Scene, stadium: Stadium, look: Look, controls: Controls, loudness: Loudness}} parts */
+  /** @param {{player: Player, decoders: Decoders, scene: Scene, look: Look, controls: Controls, loudness: Loudness}} parts */
   constructor(parts) {
     const { player, scene, look, controls } = parts;
     this.#parts = parts;
@@ -40,7 +42,7 @@ export class Display {
 
   /** Decoders and sound must keep up even when frames are drawn seldom. @param {number} nowMs to which the playhead has been advanced */
   follow(nowMs) {
-    const { player, stadium, look } = this.#parts;
+    const { player, scene, look } = this.#parts;
     const { playhead, buffer, video } = player;
     if (player.failure) {
       this.playback?.sound?.stop();
@@ -50,8 +52,12 @@ export class Display {
       this.playback?.follow(playhead, look, nowMs);
       if (this.playback) player.limitTiles(this.playback.film.mostTiles);
       player.stop(this.playback?.film.failure);
-    } else {
-      stadium.levels = buffer.levels(playhead.segment) ?? stadium.levels;
+    } else if (player.title) {
+      if (!this.#stadium) {
+        this.#stadium = new Stadium();
+        scene.show(this.#stadium);
+      }
+      this.#stadium.levels = buffer.levels(playhead.segment) ?? this.#stadium.levels;
     }
   }
 

@@ -60,6 +60,7 @@ export class Player {
     this.playhead = new Playhead(this.#core, nowMs);
     this.playhead.see(!unseen, nowMs);
     if (paused) this.playhead.pause(true, nowMs);
+    this.tick(nowMs);
   }
 
   get status() {

@@ -82,19 +82,18 @@ export class Scene {
 
   /** @type {Uint8Array | undefined} */
   #details;
+  /** There is none until a site has said what the show is. @type {Surface | undefined} */
   #surface;
   #canvas;
 
-  /** @param {HTMLCanvasElement} canvas @param {Surface} surface */
-  constructor(canvas, surface) {
+  /** @param {HTMLCanvasElement} canvas */
+  constructor(canvas) {
     const gl = canvas.getContext('webgl2', { antialias: false, alpha: false, depth: false });
     if (!gl) throw new ViewerError('unsupported', 'The viewer needs WebGL 2, which this browser has turned off or lacks.');
     this.gl = gl;
     this.#canvas = canvas;
-    this.#surface = surface;
     canvas.addEventListener('webglcontextlost', event => event.preventDefault()); // This asks for it back.
-    canvas.addEventListener('webglcontextrestored', () => this.#prepare());
-    this.#prepare();
+    canvas.addEventListener('webglcontextrestored', () => this.#surface && this.#prepare(this.#surface));
   }
 
   /** Whether the browser has taken the GPU away, as after a reset or under pressure on a phone. */
@@ -104,7 +103,7 @@ export class Scene {
 
   /** Each tile's level on screen, unless that is blank. A tile that has arrived, and was not decoded in time, has 0. */
   get drawnLevels() {
-    return this.#details && this.#surface.drawnLevels;
+    return this.#details && this.#surface?.drawnLevels;
   }
 
   /** @param {Surface} surface */
@@ -112,12 +111,12 @@ export class Scene {
     this.#surface = surface;
     if (this.isLost) return;
     for (const texture of this.#textures) this.gl.deleteTexture(texture);
-    this.#prepare();
+    this.#prepare(surface);
   }
 
   /** Draws on the canvas, if anything has changed. @param {number[]} rays @param {boolean} framed whether each tile is framed in its level's colour */
   draw(rays, framed) {
-    if (this.isLost) return;
+    if (this.isLost || !this.#surface) return;
     const [gl, canvas] = [this.gl, this.#canvas];
     const [width, height] = [canvas.clientWidth, canvas.clientHeight].map(size => Math.round(size * devicePixelRatio));
     const view = `${framed} ${rays} ${width} ${height}`;
@@ -135,12 +134,12 @@ export class Scene {
     this.#update();
     this.#drawn = '';
     this.gl.bindFramebuffer(this.gl.FRAMEBUFFER, framebuffer);
-    this.gl.uniform1f(this.#uniform('frameWidth'), 0);
+    if (this.#surface) this.gl.uniform1f(this.#uniform('frameWidth'), 0);
     this.#paint(eyes);
   }
 
   #update() {
-    const details = this.#surface.update(this.gl);
+    const details = this.#surface?.update(this.gl);
     this.#details = details ?? this.#details;
     return details !== undefined;
   }
@@ -151,7 +150,7 @@ export class Scene {
     if (!this.#details) return gl.clear(gl.COLOR_BUFFER_BIT);
     const texels = new Uint8Array(4 * TILES);
     for (const [tile, detail] of this.#details.entries()) {
-      const rgb = Number.parseInt(LEVEL_COLORS[this.#surface.drawnLevels[tile]].slice(1), 16);
+      const rgb = Number.parseInt(LEVEL_COLORS[this.drawnLevels?.[tile] ?? 0].slice(1), 16);
       texels.set([rgb >> 16, rgb >> 8, rgb, detail], 4 * tile);
     }
     gl.activeTexture(gl.TEXTURE0 + TILES_UNIT);
@@ -164,8 +163,9 @@ export class Scene {
     }
   }
 
-  #prepare() {
-    const [gl, surface] = [this.gl, this.#surface];
+  /** @param {Surface} surface */
+  #prepare(surface) {
+    const { gl } = this;
     this.#drawn = '';
     this.#details = undefined;
     this.#program = linkProgram(gl, pixels(surface));

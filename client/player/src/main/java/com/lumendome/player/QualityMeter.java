@@ -15,8 +15,6 @@ final class QualityMeter {
   /** A pose stands for no more of the show than this, in case the application has given none. */
   private static final long MAX_SAMPLE_US = 500_000;
 
-  // Building the viewport's table takes a while, so it is done before the player runs.
-  private static final Viewport VIEW = Viewport.STANDARD;
   private static final float[] MSES = mses();
 
   private final float[] shares = new float[Grid.TILES];
@@ -49,7 +47,7 @@ final class QualityMeter {
     if (psnrs == null) {
       return;
     }
-    VIEW.shares(pose, shares);
+    Viewport.STANDARD.shares(pose, shares);
     float mse = levels.length == 0 ? (float) Grid.mse(Grid.UNSHOWN_DB) : 0;
     for (int tile = 0; tile < levels.length; tile++) {
       if (shares[tile] > 0) {

@@ -7,6 +7,7 @@ import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Window;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The default predictor, less the tiles that are all but sure to go unseen. */
 final class FrugalPredictor implements Predictor {
@@ -16,11 +17,11 @@ final class FrugalPredictor implements Predictor {
    */
   private static final float LEAST_SHARE = 2e-4f;
 
-  private final Predictor calibrated = new CalibratedPredictor();
+  private @Nullable Predictor calibrated;
 
   @Override
   public List<Window> predict(long nowUs, long positionUs, long waitUs) {
-    List<Window> windows = calibrated.predict(nowUs, positionUs, waitUs);
+    List<Window> windows = calibrated().predict(nowUs, positionUs, waitUs);
     for (Window window : windows) {
       for (int tile = 0; tile < Grid.TILES; tile++) {
         if (window.share(tile) < LEAST_SHARE) {
@@ -33,26 +34,34 @@ final class FrugalPredictor implements Predictor {
 
   @Override
   public void observe(long nowUs, long positionUs, Pose pose) {
-    calibrated.observe(nowUs, positionUs, pose);
+    calibrated().observe(nowUs, positionUs, pose);
   }
 
   @Override
   public boolean stale(long sinceLastBidUs) {
-    return calibrated.stale(sinceLastBidUs);
+    return calibrated().stale(sinceLastBidUs);
   }
 
   @Override
   public void lens(Lens lens) {
-    calibrated.lens(lens);
+    calibrated().lens(lens);
   }
 
   @Override
   public void roundTrip(long roundTripUs) {
-    calibrated.roundTrip(roundTripUs);
+    calibrated().roundTrip(roundTripUs);
   }
 
   @Override
   public void crowdMap(int segment, byte[] map) {
-    calibrated.crowdMap(segment, map);
+    calibrated().crowdMap(segment, map);
+  }
+
+  /** Its tables take a tenth of a second, which should pass while the first dial is on its way. */
+  private Predictor calibrated() {
+    if (calibrated == null) {
+      calibrated = new CalibratedPredictor();
+    }
+    return calibrated;
   }
 }

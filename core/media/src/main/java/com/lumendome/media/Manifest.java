@@ -30,12 +30,18 @@ public record Manifest(
 
   private static final String FORMAT_MARK = "\0video";
 
+
+  /** That of {@link Character#isWhitespace}, whose table would add a tenth to the viewer's page. */
+  private static final String WHITESPACE =
+      " \t\n\013\f\r\034\035\036\037\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006"
+          + "\u2008\u2009\u200a\u2028\u2029\u205f\u3000";
+
   private static final byte VERSION = 1;
   private static final int FIXED_BYTES = 1 + 4 + 8 + Digest.BYTES;
 
   public Manifest {
     int maxBytes = video == null ? MAX_TITLE_BYTES : MAX_VIDEO_TITLE_BYTES;
-    if (title.chars().allMatch(Character::isWhitespace)
+    if (title.chars().allMatch(letter -> WHITESPACE.indexOf(letter) >= 0)
         || title.getBytes(UTF_8).length > maxBytes) {
       throw new BadInputException("a show's title takes 1 to " + maxBytes + " bytes");
     }

@@ -17,7 +17,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,6 @@ import org.openqa.selenium.Keys;
 import org.openqa.selenium.interactions.Actions;
 
 /** A published film in Chromium, on a real cluster. What is drawn is compared with the source. */
-@Tag("alone")
 @Timeout(240)
 class BrowserVideoIT {
   private static final Path PROBE = Path.of("src/test/resources/drawn-frames.js");

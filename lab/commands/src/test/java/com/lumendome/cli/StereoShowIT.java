@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
  * A concert with two eyes and ambisonic sound, encoded in parts, in both players on a running
  * cluster.
  */
-@Tag("alone")
 @Timeout(240)
 class StereoShowIT {
   /** V says the eye and the row, and a tone comes from the stage. The film has no tags. */

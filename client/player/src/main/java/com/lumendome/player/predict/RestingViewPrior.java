@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * has suited this viewer, or else anywhere about the horizon.
  */
 final class RestingViewPrior {
+  /** Building its table takes a while, so that is done before the first bid. */
+  private static final Viewport VIEW = Viewport.STANDARD;
+
   /** More segments than a site sends maps ahead. */
   private static final int KEPT = 16;
 
@@ -52,7 +55,7 @@ final class RestingViewPrior {
     if (crowd == null) {
       return;
     }
-    Viewport.STANDARD.shares(pose, view);
+    VIEW.shares(pose, view);
     double crowdFit = 0;
     double horizonFit = 0;
     for (int tile = 0; tile < TILES; tile++) {
@@ -74,7 +77,7 @@ final class RestingViewPrior {
     for (int pitchDeg = -MAX_PITCH_DEG;
         crowd != null && pitchDeg <= MAX_PITCH_DEG;
         pitchDeg += PITCH_STEP_DEG) {
-      Viewport.STANDARD.shares(yawDeg, pitchDeg, view);
+      VIEW.shares(yawDeg, pitchDeg, view);
       double fit = 0;
       for (int tile = 0; tile < TILES; tile++) {
         fit += Math.sqrt(view[tile] * crowd[tile]);
