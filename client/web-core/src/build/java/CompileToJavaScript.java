@@ -16,7 +16,8 @@ final class CompileToJavaScript {
     tool.setJsModuleType(JSModuleType.ES2015);
     tool.setOptimizationLevel(TeaVMOptimizationLevel.ADVANCED);
     tool.setObfuscated(true); // Turn it off to read a stack trace.
-    // Checks of indexes would triple the time that the view's tables take. A ByteBuffer has its own.
+    // Checks of indexes would triple the time that the view's tables take. A ByteBuffer has its
+    // own.
     tool.setStrict(false);
     tool.generate();
     for (Problem problem : tool.getProblemProvider().getSevereProblems()) {

@@ -30,7 +30,6 @@ public record Manifest(
 
   private static final String FORMAT_MARK = "\0video";
 
-
   /** That of {@link Character#isWhitespace}, whose table would add a tenth to the viewer's page. */
   private static final String WHITESPACE =
       " \t\n\013\f\r\034\035\036\037\u1680\u2000\u2001\u2002\u2003\u2004\u2005\u2006"

@@ -351,6 +351,7 @@ class ViewingsTest {
       tap.received(bid(new Playhead(0, ms, 0, 12)));
     }
     tap.told(new Goodbye(Reason.SUPERSEDED, 2, "newer"));
+    tap.closed();
 
     assertThat(site.records())
         .extracting("playedMs", "pt", "bsa", "end")
@@ -516,6 +517,7 @@ class ViewingsTest {
     for (ViewingTap tap : taps) {
       tap.received(report(2, end.equals("left"), experience(2_000, 0, 0), Experience.NONE));
       tap.told(new Goodbye(Reason.SUPERSEDED, 0, "another player"));
+      tap.closed();
     }
     assertThat(wakes).as("one save for both").containsExactly(true, false);
     archive.saveEndings();
