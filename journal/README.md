@@ -129,6 +129,7 @@ the fix, what was tried in vain, and its test.
 | [The next target](next-target.md) | Origins limit it first, once a region is lost |
 | [A cushion of base layer](base-cushion.md) | An attempt against falling links, which was undone |
 | [One way to measure](one-way-to-measure.md) | Changes are judged by their rate of failures beside a baseline, on an edge that is wired as the real one is |
+| [The mirror of base layers](base-mirror.md) | Every site holds every base layer that fits, and the rules for cold sites stay where they earn it |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |

@@ -12,6 +12,6 @@
 
 **Cost.** A site may fetch one batch of tiles twice every 4 s.
 
-**What is left.** A store that takes under 2 s is never compared with an origin. On the cache's logic, with a store that took 1.2 s for sharp tiles, each of 14 tiles that had not been read ahead came after 1.2 s, and no origin was asked. So the picture stays at the base layer for that long after a seek. No fix was tried.
+**A second fix.** A store that took under 2 s was never compared with an origin. With one that took 1.2 s, none of 10 tiles came in time. The 2 s are meant for a crowd's tiles, which are asked for early. A tile that is already due now gets its trial once the store has had its usual grace, which is 0.8 s nearby. All 10 then come in time, and the tests of narrow and saturated stores still pass. A store that answers within its grace counts as prompt.
 
 **Test.** `SlowStoreTest`.

@@ -119,6 +119,9 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Takes only the even seeds, which are judged on deadlines.")
   boolean tame;
 
+  @Option(names = "--mirrored", description = "The schedules' sites start with every base layer.")
+  boolean mirrored;
+
   @Option(
       names = "--schedules",
       arity = "1..*",
@@ -166,7 +169,7 @@ final class SimulateCommand implements Callable<Integer> {
       return explore(policy);
     }
     refuse("with a scenario, which has its own seed", "--seed");
-    refuse("with a scenario", "--tame", "--draws", "--baseline");
+    refuse("with a scenario", "--tame", "--mirrored", "--draws", "--baseline");
     SimulationSettings settings =
         new SimulationSettings(
                 policy,
@@ -272,7 +275,7 @@ final class SimulateCommand implements Callable<Integer> {
     try (Progress progress = new Progress("Schedules")) {
       results =
           new Trials(policy, out)
-              .run(count, trials, draws, done -> progress.show(done, (long) count * draws));
+              .run(count, i -> mirrored ? trials.apply(i).mirrored() : trials.apply(i), draws, done -> progress.show(done, (long) count * draws));
     }
     console().println(results.counts().table(baseline));
     console().println(results.summary());

@@ -211,17 +211,21 @@ public record Scenario(
    * The limits of each site's cache, where the scenario sets them.
    *
    * @param warm whether sites hold their viewers' shows when the run starts
+   * @param mirrored whether they then hold every show's base layer
    * @param poolSeconds how many distinct segments the synthetic shows are made of
    */
   public record Cache(
       Optional<Integer> memoryMb,
       Optional<Integer> diskMb,
-      boolean warm,
-      Optional<Integer> poolSeconds) {
+      boolean warm, boolean mirrored, Optional<Integer> poolSeconds) {
     public static final Cache DEFAULT = new Cache(Optional.empty(), Optional.empty(), false);
 
     public Cache(Optional<Integer> memoryMb, Optional<Integer> diskMb, boolean warm) {
-      this(memoryMb, diskMb, warm, Optional.empty());
+      this(memoryMb, diskMb, warm, false, Optional.empty());
+    }
+
+    public Cache withMirror() {
+      return new Cache(memoryMb, diskMb, warm, true, poolSeconds);
     }
   }
 

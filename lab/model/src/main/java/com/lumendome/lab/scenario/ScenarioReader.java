@@ -191,12 +191,13 @@ public final class ScenarioReader {
   }
 
   private static Cache cache(YamlValue cache) {
-    cache.only("memory_mb", "disk_mb", "warm", "pool_seconds");
+    cache.only("memory_mb", "disk_mb", "warm", "mirrored", "pool_seconds");
     return new Cache(
         cache.find("memory_mb").map(mb -> mb.integer(16, 1 << 20)),
         cache.find("disk_mb").map(mb -> mb.integer(0, 1 << 29)),
         cache.find("warm").map(YamlValue::flag).orElse(false),
-        cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
+        cache.find("mirrored").map(YamlValue::flag).orElse(false),
+ cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
   }
 
   private static List<Show> shows(YamlValue list, Path folder, long durationUs) {

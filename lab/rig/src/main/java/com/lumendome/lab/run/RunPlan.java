@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.media.BadInputException;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
@@ -37,8 +38,10 @@ public record RunPlan(
     new Policies(policyJars).forRun(policy);
     Scenario scenario = TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering);
     ThrottledDisk.refuseIfLeftOut(scenario.faults());
-    return scenario;
-  }
+    if (scenario.backend().cache().mirrored()) {
+      throw new BadInputException("'cache.mirrored' is only simulated; real sites mirror by themselves from their second minute on");
+    }
+    return scenario; }
 
   RunFacts facts(
       Scenario scenario,

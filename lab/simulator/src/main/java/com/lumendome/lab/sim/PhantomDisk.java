@@ -26,7 +26,11 @@ final class PhantomDisk {
     disk.warmLike(show.onDisk());
   }
 
-  void backUp(Fault.Rollback rollback) {
+  void mirror(PhantomShow show) {
+ disk.warmLike(show.baseOnDisk());
+ }
+
+ void backUp(Fault.Rollback rollback) {
     backups.put(rollback, disk.copy());
   }
 

@@ -42,6 +42,7 @@ final class PhantomShow {
   private final AtomicReferenceArray<SegmentIndex> indexes;
 
   private @Nullable ModelDisk onDisk;
+ private @Nullable ModelDisk baseOnDisk;
 
   PhantomShow(Scenario.Show show, double byteScale) {
     indexes = new AtomicReferenceArray<>(show.seconds());
@@ -113,6 +114,15 @@ final class PhantomShow {
       onDisk.warm(catalog);
     }
     return onDisk;
+  }
+
+  /** The same with only its base layer. */
+  synchronized ModelDisk baseOnDisk() {
+    if (baseOnDisk == null) {
+      baseOnDisk = new ModelDisk(this::answer);
+      baseOnDisk.mirror(catalog);
+    }
+    return baseOnDisk;
   }
 
   /** What a source that has the whole show answers. */

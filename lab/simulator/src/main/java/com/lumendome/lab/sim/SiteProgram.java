@@ -1,5 +1,8 @@
 package com.lumendome.lab.sim;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
@@ -145,15 +148,11 @@ final class SiteProgram implements Program, SiteLog {
       log.tieClocks(host::clockUs, host.lane()::nowUs);
     }
     if (starts.isEmpty()) {
-      scenario
-          .warmViewers()
-          .filter(viewer -> viewer.site().equals(spec.id()))
-          .map(Scenario.Viewer::show)
-          .distinct()
-          .forEach(show -> disk.warm(world.show(show)));
+      stockDisk();
     }
     cache = new SimulatedCache(world, spec, host, disk);
 
+    cache.machine().useCatalogue(world.catalogue());
     starts.add(new GrantTimes(spec.id()));
     site =
         new Site(
@@ -208,6 +207,16 @@ final class SiteProgram implements Program, SiteLog {
         to.refuges().stream().map(World::addressOf).toList(),
         List.of(),
         List.of());
+  }
+
+  /** With what the scenario says that it holds at the start. */
+  private void stockDisk() {
+    Scenario scenario = world.scenario();
+    Set<String> warm = scenario.warmViewers().filter(viewer -> viewer.site().equals(spec.id())).map(Scenario.Viewer::show).collect(Collectors.toCollection(LinkedHashSet::new));
+    warm.forEach(show -> disk.warm(world.show(show)));
+    if (scenario.backend().cache().mirrored()) {
+      scenario.shows().stream().map(Scenario.Show::id).filter(show -> !warm.contains(show)).forEach(show -> disk.mirror(world.show(show)));
+    }
   }
 
   private int shards() {

@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.lumendome.lab.report.DistinctBytes;
@@ -105,6 +106,10 @@ final class World {
 
   PhantomShow show(String id) {
     return Objects.requireNonNull(shows.get(id), id);
+  }
+
+  List<ListedShow> catalogue() {
+    return shows.values().stream().map(it -> new ListedShow(it.id(), it.segments(), false)).toList();
   }
 
   Map<Digest, PhantomShow> published() {

@@ -44,6 +44,12 @@ public record Trial(
     return with(scenario.seed() + draw, scenario.backend());
   }
 
+  /** The same schedule, in a fleet that has run long enough to hold every base layer. */
+  public Trial mirrored() {
+    Scenario.Backend own = scenario.backend();
+    return with(scenario.seed(), new Scenario.Backend(own.registrarGroups(), own.traceGroups(), own.cache().withMirror(), own.originLink()));
+  }
+
   Trial with(long seed, Scenario.Backend backend) {
     return new Trial(
         TrialMaker.scenario(seed, scenario.sites(), scenario.viewers(), scenario.faults(), backend),

@@ -33,7 +33,8 @@ public final class TrialFile {
           .changeDefaultPropertyInclusion(
               it -> it.withValueInclusion(JsonInclude.Include.NON_ABSENT))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .addMixIn(Fault.class, FaultKinds.class)
+          .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+.addMixIn(Fault.class, FaultKinds.class)
           .registerSubtypes(Fault.class.getPermittedSubclasses())
           .addMixIn(LinkTrace.class, LinkTraceFields.class)
           .build();

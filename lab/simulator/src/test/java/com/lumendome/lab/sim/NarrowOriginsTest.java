@@ -26,6 +26,7 @@ class NarrowOriginsTest {
   private static final double BASE_MBPS = 1.33;
 
   @TempDir Path folder;
+ private boolean mirrored;
 
   /** A site needs one stream of base layers for a premiere, and on demand one for each viewer. */
   @ParameterizedTest
@@ -66,9 +67,14 @@ class NarrowOriginsTest {
         .isZero();
   }
 
-  private Report play(
-      int viewers, int joinOverS, String timing, int shows, double originMbps, boolean stated)
-      throws IOException {
+  @Test
+  void suchARushDoesNotStallOnceTheShowsAreMirrored() throws IOException {
+    mirrored = true;
+
+    norWhenAllJoinInOneSecond();
+  }
+
+  private Report play( int viewers, int joinOverS, String timing, int shows, double originMbps, boolean stated) throws IOException {
     String yaml =
         String.format(
             Locale.ROOT,
@@ -79,12 +85,12 @@ class NarrowOriginsTest {
             origin_rtt_ms: 60
             origin_mbps: %.2f
             origin_mbps_stated: %b
+            cache: {mirrored: %b}
             generate: {viewers: %d, sites: 4, site_link_mbps: [100], shows: %d, show_seconds: 600,
                        timing: %s, join_over_s: %d, rtt_ms: [10, 60], history: 0}
             """,
             originMbps,
-            stated,
-            viewers,
+            stated, mirrored, viewers,
             shows,
             timing,
             joinOverS);

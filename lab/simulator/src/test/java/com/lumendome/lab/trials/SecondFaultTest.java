@@ -18,9 +18,19 @@ class SecondFaultTest {
   @ValueSource(longs = {140_005_790, 510_000_154})
   @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "base_deadline: broken")
   void nobodyStalls(long seed, @TempDir Path folder) throws IOException {
-    Trial trial = SavedTrials.named(seed);
+    play(SavedTrials.named(seed), DRAWS, folder);
+  }
 
-    for (int draw = 0; draw < DRAWS; draw++) {
+  /** More draws are in journal/base-mirror.md. */
+  @ParameterizedTest
+  @ValueSource(longs = {140_005_790, 510_000_154})
+  void nobodyStallsOnceTheShowsAreMirrored(long seed, @TempDir Path folder) throws IOException {
+    play(SavedTrials.named(seed).mirrored(), 8, folder);
+  }
+
+  private static void play(Trial trial, int draws, Path folder) throws IOException {
+
+    for (int draw = 0; draw < draws; draw++) {
 
       assertThat(trial.objections(SavedTrials.play(trial, draw, folder)))
           .as("draw %d", draw)

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache;
 
+import com.lumendome.edge.cache.machine.port.MirrorState;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.cache.machine.disk.Pin;
@@ -218,8 +220,17 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
   }
 
   /** See {@link CacheMachine#useCatalogue}. */
-  public void useCatalogue(List<Placer.Listed> catalogue) {
+  public void useCatalogue(List<ListedShow> catalogue) {
     thread.execute(() -> machine.useCatalogue(catalogue));
+  }
+
+  public MirrorState mirrorState() {
+    return machine.mirrorState();
+  }
+
+  /** See {@link CacheMachine#mirroredShare}. */
+  public CompletableFuture<Double> mirroredShare(Digest show, int segments) {
+    return ask(waiter -> waiter.done().accept(machine.mirroredShare(show, segments)));
   }
 
   /** See {@link CacheMachine#takeWatchedSeconds}. */

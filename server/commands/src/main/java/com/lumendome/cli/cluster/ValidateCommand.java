@@ -1,5 +1,10 @@
 package com.lumendome.cli.cluster;
 
+import java.util.Locale;
+import com.lumendome.edge.cache.machine.show.BaseMirror;
+import java.util.function.ToDoubleFunction;
+import java.util.Comparator;
+import java.util.Optional;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.edge.site.Thresholds;
@@ -62,6 +67,7 @@ public final class ValidateCommand implements Callable<Integer> {
     }
     PrintWriter out = spec.commandLine().getOut();
     out.print(sites(cluster).listing());
+    describeMirror(cluster).ifPresent(out::println);
     mistakes.forEach(
         mistake -> spec.commandLine().getErr().println("lumen: " + Excerpt.of(mistake)));
     out.println(
@@ -77,6 +83,16 @@ public final class ValidateCommand implements Callable<Integer> {
     } catch (BadInputException e) {
       mistakes.add(String.valueOf(e.getMessage()));
     }
+  }
+
+  private static Optional<String> describeMirror(ClusterFile cluster) {
+    ToDoubleFunction<SiteSpec> hours =
+        site -> site.machines().ids().stream()
+            .mapToDouble(id -> BaseMirror.DISK_SHARE * ((long) cluster.site(id).cacheDiskMb() << 20) / BaseMirror.storedBytes(cluster.bitratesAt(id)) / 3_600)
+            .sum();
+    return cluster.wholeSites().stream()
+        .min(Comparator.comparingDouble(hours))
+        .map(site -> String.format(Locale.ROOT, "Every site has room for the base layers of %,.1f hours of shows; %s has the least.", hours.applyAsDouble(site), site.id()));
   }
 
   private static Table sites(ClusterFile cluster) {

@@ -57,6 +57,7 @@ final class Publication implements AutoCloseable {
   private final ClusterFile cluster;
   private final Consumer<String> notes;
   private final Optional<Clients> clients;
+ private boolean committed;
 
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
@@ -221,7 +222,8 @@ final class Publication implements AutoCloseable {
     if (!show.sellable() || !show.copies().contains(copy.date())) {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
     }
-    AccessClient nodes = new AccessClient(cluster, up.origins.client());
+    committed = true;
+ AccessClient nodes = new AccessClient(cluster, up.origins.client());
     if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
       // Until they have the change, sites refuse its earlier tickets.
       nodes
@@ -290,6 +292,11 @@ final class Publication implements AutoCloseable {
   }
 
   /** Asked anew each time, since a film may take a day. */
+  /** Whether a show has been put on sale. */
+  boolean isCommitted() {
+    return committed;
+  }
+
   private Optional<Clients> running() {
     List<Member> nodes =
         Stream.concat(cluster.origins().stream(), cluster.registrarGroups().getFirst().stream())

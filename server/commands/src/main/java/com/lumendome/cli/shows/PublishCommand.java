@@ -1,5 +1,7 @@
 package com.lumendome.cli.shows;
 
+import java.util.concurrent.locks.LockSupport;
+import java.time.Duration;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -90,6 +92,9 @@ public final class PublishCommand implements Callable<Integer> {
           "Make nothing, but check and put on sale a copy in the shows folder's .incoming, or one that 'lumen shows' says is kept off sale. TITLE may be its id.")
   private boolean keep;
 
+  @Option(names = "--wait", description = "Wait until the sites hold the show's base layer. Exits with 3 if one cannot.")
+  private boolean waits;
+
   @Spec private CommandSpec spec;
 
   private @Nullable PartStore joined;
@@ -114,7 +119,8 @@ public final class PublishCommand implements Callable<Integer> {
         origin == null
             ? cluster.settings().shows()
             : cluster.dataFolder(cluster.member(origin, Role.ORIGIN).id());
-    try (Publication publication = new Publication(cluster, this::note)) {
+    boolean mirrored;
+ try (Publication publication = new Publication(cluster, this::note)) {
       publication.catalogue(); // It refuses during an upgrade, before any work is done.
       Copy copy;
       if (bucket.isPresent()) {
@@ -128,12 +134,27 @@ public final class PublishCommand implements Callable<Integer> {
         FolderStorage storage = new FolderStorage(shows);
         copy = keep ? keep(shows, storage, publication) : make(cluster, storage, publication);
       }
-      spec.commandLine().getOut().println(copy.id());
+      mirrored = publication.isCommitted() && followMirror(cluster, copy.id());
+ spec.commandLine().getOut().println(copy.id());
     }
     if (joined != null) {
-      joined.clear();
+      joined.clear(); }
+    return waits && !mirrored ? ExitStatus.FAILED : ExitStatus.OK;
+  }
+
+  /** Tells how far the sites have come, and returns whether all hold the base layer. */
+  private boolean followMirror(ClusterFile cluster, String show) {
+    MirrorSurvey survey = MirrorSurvey.of(cluster, show);
+    if (waits) {
+      try (Progress progress = new Progress("Mirroring")) {
+        for (; !survey.fetching().isEmpty(); survey = MirrorSurvey.of(cluster, show)) {
+          progress.show(survey.holding().size(), survey.sites());
+          LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
+        }
+      }
     }
-    return ExitStatus.OK;
+    note(survey.text());
+    return survey.holding().size() == survey.sites();
   }
 
   private Copy make(ClusterFile cluster, FolderStorage shows, Publication publication)
@@ -159,7 +180,7 @@ public final class PublishCommand implements Callable<Integer> {
     if (spec.commandLine().getParseResult().matchedOptions().stream()
         .anyMatch(
             option ->
-                !List.of("--keep", "--av1-only", "--origin").contains(option.longestName()))) {
+                !List.of("--keep", "--av1-only", "--origin", "--wait").contains(option.longestName()))) {
       throw new BadInputException("--keep goes with no other option but --av1-only and --origin");
     }
     KeptCopy kept = KeptCopy.find(title, shows, storage, publication);

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /**
  * How much of each show a site has on its disk, and which are being watched there. Each is one int,
  * of 27 bits of the id, one that says whether it is watched, and 4 for the share on disk. A base
- * layer that is held without its sharp tiles has an int of its own, with the id's bits inverted.
+ * layer that is held without its sharp tiles has an int of its own, with the id's bits inverted. One more int, with no state, counts those.
  */
 public final class HeldShows {
   public static final HeldShows NONE = new HeldShows(new int[0]);
@@ -31,11 +31,13 @@ public final class HeldShows {
 
   private final int[] rising;
   private final int fingerprint;
+ private final int shows;
 
   private HeldShows(int[] entries) {
     rising = entries;
     Arrays.sort(rising);
     fingerprint = Arrays.hashCode(rising);
+    shows = rising.length - IntStream.of(rising).filter(it -> (it & STATE) == 0).map(it -> 1 + it / (STATE + 1)).sum();
   }
 
   /**
@@ -59,12 +61,11 @@ public final class HeldShows {
                 it ->
                     state(bases.getOrDefault(it, 0.0), false)
                         > state(sharp.getOrDefault(it, 0.0), false))
-            .mapToInt(it -> state(bases.getOrDefault(it, 0.0), false) | baseKey(it));
-    return new HeldShows(
-        IntStream.concat(shows, baseLayers)
-            .filter(entry -> (entry & STATE) > 0)
-            .limit(MAX)
-            .toArray());
+            .mapToInt(it -> state(bases.getOrDefault(it, 0.0), false) | baseKey(key(it)));
+    int[] ofShows = shows.filter(entry -> (entry & STATE) > 0).limit(MAX).toArray();
+    int[] ofBases = baseLayers.limit(Math.max(0, MAX - 1 - ofShows.length)).toArray();
+    int[] count = ofBases.length == 0 ? new int[0] : new int[] {ofBases.length * (STATE + 1)};
+    return new HeldShows(Stream.of(ofShows, ofBases, count).flatMapToInt(IntStream::of).toArray());
   }
 
   private static Stream<Digest> largestFirst(Map<Digest, Double> shares) {
@@ -81,8 +82,8 @@ public final class HeldShows {
     return show.write(ByteBuffer.allocate(Digest.BYTES)).getInt(0) & ~STATE;
   }
 
-  private static int baseKey(Digest show) {
-    return ~key(show) & ~STATE;
+  private static int baseKey(int key) {
+ return ~key & ~STATE;
   }
 
   /** From 0 to 1, for a show's {@link #key}. One that is being watched counts as whole. */
@@ -91,7 +92,11 @@ public final class HeldShows {
   }
 
   double baseShareOnDisk(Digest show) {
-    return Math.max(shareOnDisk(key(show)), shareOnDisk(baseKey(show)));
+    return baseShareOnDisk(key(show));
+  }
+
+  double baseShareOnDisk(int key) {
+    return Math.max(shareOnDisk(key), shareOnDisk(baseKey(key)));
   }
 
   private double shareOnDisk(int key) {
@@ -101,6 +106,11 @@ public final class HeldShows {
   private int stateOf(int key) {
     int at = -Arrays.binarySearch(rising, key) - 1;
     return at >= 0 && at < rising.length && (rising[at] & ~STATE) == key ? rising[at] & STATE : 0;
+  }
+
+  /** How many are watched, or have sharp tiles on disk. */
+  int shows() {
+    return shows;
   }
 
   int count() {

@@ -44,6 +44,9 @@ public final class Router {
   /** An empty site counts as dearer than one that holds the show by this share, as for 24 ms. */
   private static final double LACKS_SHOW = 0.1;
 
+  /** Likewise one that lacks even the base layer, as for 56 ms, since a viewer can start late. */
+  private static final double LACKS_BASE = 0.25;
+
   /** With so many other shows, a new one is taken to displace them, and doubles the site's cost. */
   private static final double CROWDED_SHOWS = 3;
 
@@ -204,7 +207,8 @@ public final class Router {
   private final class Weighing {
     private final double[] ms;
     private final int show;
-    private final boolean inAdvance;
+ 
+ private final boolean inAdvance;
     private final long nowUs;
     private int nearest;
 
@@ -216,7 +220,8 @@ public final class Router {
       this.ms = ms;
       this.show = HeldShows.key(show);
       this.nowUs = nowUs;
-      for (int i = 0; i < ms.length; i++) {
+ 
+ for (int i = 0; i < ms.length; i++) {
         nearest = ms[i] < ms[nearest] ? i : nearest;
       }
       nearestUsable = nearest;
@@ -251,11 +256,16 @@ public final class Router {
       Predicate<String> isOpen = id -> of(distances.numberOf(id)).state() == State.OPEN;
       List<String> near = Shortlist.of(neighbors.toList(), LISTED - 1, map::siteOf, isOpen);
       List<String> ranked = refuges.computeIfAbsent(home, Router.this::bestRefugesOf);
-      List<String> open = ranked.stream().filter(isOpen).toList();
+      List<String> open = ranked.stream().filter(isOpen).sorted(Comparator.comparing(id -> !holdsBase(id))).toList();
       List<String> openFirst = Stream.concat(open.stream(), ranked.stream()).distinct().toList();
       return new Routing(
           Stream.concat(Stream.of(home), near.stream()).toList(),
           Shortlist.of(openFirst, FleetMap.REFUGES_IN_A_LINK, map::siteOf, open::contains));
+    }
+
+    private boolean holdsBase(String edge) {
+      FleetGossip.News news = gossip.of(edge, nowUs);
+ return news != null && news.shows().baseShareOnDisk(show) > 0.5;
     }
 
     /** A machine shares with its open siblings what the viewers at the closed ones leave. */
@@ -301,9 +311,10 @@ public final class Router {
       double draw =
           new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)
               .nextDouble(1, NOT_ITS_SHOW);
-      int others = shows.count() - (holds > 0 ? 1 : 0) + Math.min(1, coming + later);
+      int others = shows.shows() - (holds > 0 ? 1 : 0) + Math.min(1, coming + later);
       double crowded = Math.clamp(others / CROWDED_SHOWS, 0, 1);
       double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
+ forShow *= 1 + (1 - Math.max(holds, shows.baseShareOnDisk(show))) * LACKS_BASE;
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
       double felt = price * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
       // Past the limit, a millisecond outweighs any price.

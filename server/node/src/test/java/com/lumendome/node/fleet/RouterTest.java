@@ -64,7 +64,19 @@ class RouterTest {
   }
 
   @Test
-  void steeringLeavesARoutedViewerLessSlackTheScarcerRateIs() {
+  void aSiteWithTheBaseLayerIsPreferredAsAHomeAndAsARefuge() {
+    start(24);
+    assertThat(router.route(NEAR_S5, SHOW, nowUs).refuges().getFirst()).isNotEqualTo("s18");
+    held.put("s18", HeldShows.of(Map.of(), Map.of(SHOW, 1.0), Set.of()));
+    run(30);
+    assertThat(router.route(NEAR_S5, SHOW, nowUs).refuges()).startsWith("s18");
+
+    held.put("s6", HeldShows.of(Map.of(), Map.of(SHOW, 1.0), Set.of()));
+    run(30);
+    assertThat(best(NEAR_S5)).isEqualTo("s6");
+  }
+
+  @Test void steeringLeavesARoutedViewerLessSlackTheScarcerRateIs() {
     assertThat(Router.tolerance(0.04, true)).isCloseTo(2, within(0.01));
     assertThat(Router.tolerance(0.04, false)).isCloseTo(10, within(0.01));
     assertThat(Router.tolerance(0.2, true)).isCloseTo(1.19, within(0.01));

@@ -1,5 +1,8 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.show.BaseMirror;
+import com.lumendome.edge.cache.machine.port.MirrorState;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
@@ -73,7 +76,7 @@ public final class CacheMachine implements TileSource, SiteCache {
   private final DiskReads reads;
   private final double linkBytesPerSecond;
   private final ShowTable shows;
-  private final BaseBackfill backfill;
+  private final BaseMirror mirror;
   private final PeerOutbox outbox;
   private final PeerDesk peers;
   private final Placer placer;
@@ -113,8 +116,8 @@ public final class CacheMachine implements TileSource, SiteCache {
     shows = new ShowTable(tools);
     outbox = new PeerOutbox(limits, time, inbox);
     peers = new PeerDesk(shows, tools, outbox);
-    placer = new Placer(limits, shows, tools);
-    backfill = new BaseBackfill(limits, tools, shows::loaders);
+    mirror = new BaseMirror(shows, tools);
+ placer = new Placer(limits, shows, tools, mirror);
   }
 
   /** Runs a reply, a task from the inbox, or a call of a method of this class. */
@@ -136,7 +139,7 @@ public final class CacheMachine implements TileSource, SiteCache {
     disk.setOnlySource(remotes.isCutOff());
     disk.tick();
     fetcher.tick(baseBytesPerSecond);
-    backfill.tick();
+    mirror.tick();
     peers.tick();
     placer.tick();
   }
@@ -262,8 +265,19 @@ public final class CacheMachine implements TileSource, SiteCache {
   }
 
   /** Sets what is placed with spare capacity: the shows on sale, the most watched first. */
-  public void useCatalogue(List<Placer.Listed> catalogue) {
+  public void useCatalogue(List<ListedShow> catalogue) {
+    mirror.useCatalogue(catalogue);
     placer.useCatalogue(catalogue);
+  }
+
+  /** Any thread may ask. */
+  public MirrorState mirrorState() {
+    return mirror.state();
+  }
+
+  /** See {@link BaseMirror#sitesShareOf}. */
+  public double mirroredShare(Digest show, int segments) {
+    return mirror.sitesShareOf(show, segments);
   }
 
   /** The seconds that this site's viewers have watched of each show since the last call. */

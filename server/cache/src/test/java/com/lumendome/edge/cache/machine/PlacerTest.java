@@ -1,5 +1,6 @@
 package com.lumendome.edge.cache.machine;
 
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -72,33 +73,12 @@ class PlacerTest {
     assertThat(ends).containsExactly(Optional.empty());
   }
 
-  @Test
-  void theEmptySitesOfARegionTakeEachBaseLayerOnceAndNoSharpTile() {
-    List<FleetEdge> region =
-        Stream.of("s1", "s2").map(id -> new FleetEdge(id, id, "r", 1)).toList();
-    List<Wanted> fetched = new ArrayList<>();
-    for (List<FleetEdge> selfFirst : List.of(region, region.reversed())) {
-      CacheRig rig = new CacheRig(false);
-      rig.sources.put("s1", rig.neighbor);
-      rig.cache.useSites(
-          new FeedingFleet(selfFirst.getFirst(), false, List.of(selfFirst.getLast())));
-      rig.cache.useCatalogue(List.of(new Placer.Listed(ID, 2e6, false)));
-      rig.pass(70_000);
-      assertThat(storedBytes(rig)).isGreaterThan(30L * SegmentIndex.BYTES);
-      fetched.addAll(rig.fromOrigins());
-    }
-    fetched.removeIf(Wanted.ShowFiles.class::isInstance);
-
-    assertThat(fetched)
-        .containsExactlyInAnyOrderElementsOf(
-            IntStream.range(0, 100).mapToObj(it -> new Wanted.Head(ID, it)).toList());
-  }
 
   @ParameterizedTest
   @ValueSource(ints = {25, 100})
   void aPopularShowIsPlacedWholeOnlyInSpareRoom(int diskMb) {
     CacheRig rig = new CacheRig(false, (long) diskMb << 20);
-    rig.cache.useCatalogue(List.of(new Placer.Listed(ID, 2e6, true)));
+    rig.cache.useCatalogue(List.of(new ListedShow(ID, 100, true)));
     rig.pass(80_000);
 
     assertThat(storedBytes(rig) > 18_000_000).isEqualTo(diskMb == 100);

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.port.Wanted;
@@ -12,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class SlowStoreTest {
   private final CacheRig rig = new CacheRig(false);
   private int segment;
+ private long tileMs = 3_000;
 
   @BeforeEach
   void slowStore() {
@@ -19,8 +22,10 @@ class SlowStoreTest {
     slow(rig.store);
   }
 
-  @Test
-  void anIdleOriginBringsThemUntilTheCacheIsFastAgain() {
+  @ParameterizedTest
+  @ValueSource(longs = {1_200, 3_000})
+  void anIdleOriginBringsThemUntilTheCacheIsFastAgain(long tileMs) {
+    this.tileMs = tileMs;
     play(6);
     assertThat(play(10)).as("tiles in time").isEqualTo(10);
 
@@ -40,8 +45,8 @@ class SlowStoreTest {
     assertThat(rig.fromOrigins()).hasSizeLessThanOrEqualTo(5);
   }
 
-  private static void slow(CacheRig.Far source) {
-    source.readMs = () -> source.asked.getLast() instanceof Wanted.Tiles ? 3_000 : 0;
+  private void slow(CacheRig.Far source) {
+    source.readMs = () -> source.asked.getLast() instanceof Wanted.Tiles ? tileMs : 0;
   }
 
   /** Asks for a tile of each next segment, and counts those that come within the second. */

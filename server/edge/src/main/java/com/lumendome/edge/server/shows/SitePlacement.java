@@ -1,5 +1,9 @@
 package com.lumendome.edge.server.shows;
 
+import com.lumendome.node.http.Routes;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Access;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.media.Bitrates;
@@ -35,7 +39,7 @@ public final class SitePlacement implements AutoCloseable {
    */
   private static final int REPORTING_EDGES = 16;
 
-  private static final Duration CATALOGUE_EVERY = Duration.ofSeconds(30);
+  private static final Duration CATALOGUE_EVERY = Duration.ofSeconds(3);
 
   /** Of all that the fleet watches. Other shows are left to come on demand. */
   private static final double POPULAR_SHARE = 0.01;
@@ -56,11 +60,21 @@ public final class SitePlacement implements AutoCloseable {
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }
 
+  public void addTo(Routes routes) {
+    routes.get(MirroredShow.PATH + "{show}", Access.METRICS, request -> Response.json(mirrored(Digest.parse(request.path("show")))));
+  }
+
+  /** Of a show that this edge has not heard of yet, it has nothing. */
+  private MirroredShow mirrored(Digest show) {
+    int segments = log.part(ShowCatalogue.KIND).listing(show.toString()).seconds();
+    return new MirroredShow(segments == 0 ? 0 : Answers.await(cache.mirroredShare(show, segments)), cache.mirrorState().isFull());
+  }
+
   /**
    * The newest version of each title with its twin, and whatever is watched; the most watched
    * first.
    */
-  static List<Placer.Listed> catalogue(ControlLog log) {
+  static List<ListedShow> catalogue(ControlLog log) {
     ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
     Map<String, Double> watched = new HashMap<>();
     log.part(PlacementState.KIND).watched().forEach(it -> watched.put(it.show(), it.seconds()));
@@ -77,10 +91,9 @@ public final class SitePlacement implements AutoCloseable {
         .sorted(Comparator.comparingDouble(it -> -watched.getOrDefault(it.id(), 0.0)))
         .map(
             it ->
-                new Placer.Listed(
+                new ListedShow(
                     Digest.parse(it.id()),
-                    it.seconds()
-                        * (SegmentIndex.BYTES + Bitrates.FULL_SIZE.baseBytes() * it.byteScale()),
+                    it.seconds(),
                     watched.getOrDefault(it.id(), 0.0)
                         > Math.max(leastSeconds, POPULAR_VIEWINGS * it.seconds())))
         .toList();

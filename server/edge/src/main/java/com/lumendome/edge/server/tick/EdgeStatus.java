@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.tick;
 
+import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.write.TcpControl;
@@ -35,12 +36,12 @@ public record EdgeStatus(
     TcpControl.Status transport) {
   /**
    * {@code backgroundBytes} are those of the fetched for which nobody was waiting. The link's bytes
-   * leave out what the machines of one site hand each other.
+   * leave out what the machines of one site hand each other. An edge of 0.6.1 says nothing of its {@code mirror}.
    */
   public record Fill(
       long fetchedBytes,
       long backgroundBytes,
       long sentToSitesBytes,
       long linkInBytes,
-      long linkOutBytes) {}
+      long linkOutBytes, @Nullable MirrorState mirror) {}
 }

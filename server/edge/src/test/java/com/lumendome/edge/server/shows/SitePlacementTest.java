@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.shows;
 
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -140,7 +141,7 @@ class SitePlacementTest {
   void whatWasWatchedWeeksAgoGivesWayToWhatIsWatchedNow() throws IOException {
     PlacementState.report(log, Map.of(gala, 100_000L, encore, 500L), NOW_MS).join().orThrow();
     assertThat(SitePlacement.catalogue(log))
-        .extracting(Placer.Listed::show, Placer.Listed::popular)
+        .extracting(ListedShow::show, ListedShow::popular)
         .containsExactly(tuple(gala, true), tuple(encore, false));
 
     for (int day = 1; day <= 14; day++) {
@@ -149,7 +150,7 @@ class SitePlacementTest {
           .orThrow();
     }
     assertThat(SitePlacement.catalogue(log))
-        .extracting(Placer.Listed::show, Placer.Listed::popular)
+        .extracting(ListedShow::show, ListedShow::popular)
         .containsExactly(tuple(encore, true), tuple(gala, false));
   }
 

@@ -226,17 +226,19 @@ final class DiskContents {
         });
   }
 
-  /** Looks at the few shows that cannot wait for the next survey. */
+  /** Looks at the shows that cannot wait for the next survey: the gone, unwanted and pinned. */
   private void spotCheck() {
     spotChecking = true;
     listedAtMs = time.nowMs();
     spotCheckAtMs = time.nowMs() + SPOT_CHECK_EVERY_MS;
     disk.listShows(
-        there ->
-            recheck(
-                Stream.concat(there.stream().filter(unwanted), ledger.pins.shows().stream())
-                    .iterator(),
-                () -> spotChecking = false));
+        there -> {
+          Set<Digest> shows = new LinkedHashSet<>(ledger.shows());
+          shows.removeAll(Set.copyOf(there));
+          there.stream().filter(unwanted).forEach(shows::add);
+          shows.addAll(ledger.pins.shows());
+          recheck(shows.iterator(), () -> spotChecking = false);
+        });
   }
 
   private void found(Extent extent) {

@@ -94,6 +94,11 @@ public final class DiskLedger {
     return held == null ? 0 : held.bytes;
   }
 
+  long baseBytesOf(Digest show) {
+    Holding held = shows.get(show);
+    return held == null ? 0 : held.bytes - held.sharpBytes;
+  }
+
   /** How many of the show's segments have their base layer here. */
   int basesOf(Digest show) {
     Holding held = shows.get(show);

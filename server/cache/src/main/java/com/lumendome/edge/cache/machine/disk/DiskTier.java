@@ -58,7 +58,7 @@ public final class DiskTier {
   private static final long RECHECK_PATIENCE_MS = 3_000;
 
   /** Bounds the heap. It is both layers of 1,160 two-hour shows, or 150 TB if they are whole. */
-  static final int MOST_EXTENTS = 1 << 19;
+  public static final int MOST_EXTENTS = 1 << 19;
 
   /** More than a site's viewers have within their read-ahead. */
   static final int MOST_SEGMENTS_IN_USE = 1 << 16;
@@ -228,6 +228,11 @@ public final class DiskTier {
       bases.or(filled(disk, show, Kind.BASE));
     }
     return bases;
+  }
+
+  /** What those take, with the show's own files. */
+  public long baseBytesOf(Digest show) {
+    return disks.stream().mapToLong(it -> it.ledger().baseBytesOf(show)).sum();
   }
 
   /** The segments that are there with every tile. */

@@ -14,8 +14,7 @@ public final class PlacementJob {
     ORDERED,
     /** The same for only the segments that the disks lack. */
     REFILL,
-    /** The base layers that this edge owns for its region. */
-    OWNED_BASES,
+    
     /** The whole show, as the first to be evicted. */
     POPULAR
   }

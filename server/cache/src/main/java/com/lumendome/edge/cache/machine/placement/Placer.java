@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine.placement;
 
+import com.lumendome.edge.cache.machine.show.BaseMirror;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.show.ShowLoader;
@@ -12,8 +14,7 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Runs the jobs that place shows. When no order is left, it goes through the catalogue: first the
- * base layers that this edge owns for its region, and then the popular shows, whole. See
+ * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places the popular shows. See
  * journal/placement.md.
  */
 public final class Placer {
@@ -22,35 +23,29 @@ public final class Placer {
 
   private static final int MOST_SEGMENTS = 16;
 
-  /** A site that has just started is taking its viewers back. */
-  static final long FIRST_PASS_MS = 60_000;
 
-  /** A pass mends what was evicted or has failed since the last. */
-  static final long PASS_EVERY_MS = 3_600_000;
 
   /** Of the site's link, for what nobody has ordered: 200 Mbps, or a show in 90 minutes. */
   private static final double UNORDERED_SHARE = 0.02;
 
-  /** Of the disk. Base layers that are being watched need the rest of their share. */
-  private static final double OWNED_BASES_SHARE = DiskLedger.BASE_SHARE / 2;
 
-  /** A show of the catalogue. */
-  public record Listed(Digest show, double baseBytes, boolean popular) {}
 
   private final List<ShowPlacement> running = new ArrayList<>();
   private final Queue<PlacementJob> pass = new ArrayDeque<>();
   private final CacheLimits limits;
   private final ShowTable shows;
   private final ShowLoader.Tools tools;
-  private final long firstPassAtMs;
-  private List<Listed> catalogue = List.of();
+  private final BaseMirror mirror;
+ private final long firstPassAtMs;
+  private List<ListedShow> catalogue = List.of();
   private long passAtMs;
 
-  public Placer(CacheLimits limits, ShowTable shows, ShowLoader.Tools tools) {
-    this.limits = limits;
+  public Placer(CacheLimits limits, ShowTable shows, ShowLoader.Tools tools, BaseMirror mirror) {
+ this.mirror = mirror;
+ this.limits = limits;
     this.shows = shows;
     this.tools = tools;
-    firstPassAtMs = tools.time().nowMs() + FIRST_PASS_MS;
+    firstPassAtMs = tools.time().nowMs() + BaseMirror.FIRST_PASS_MS;
     passAtMs = firstPassAtMs;
   }
 
@@ -62,7 +57,7 @@ public final class Placer {
   }
 
   /** Takes the shows on sale, the most watched first. */
-  public void useCatalogue(List<Listed> latest) {
+  public void useCatalogue(List<ListedShow> latest) {
     if (!latest.equals(catalogue)) {
       catalogue = latest;
       passAtMs = firstPassAtMs;
@@ -72,7 +67,7 @@ public final class Placer {
   public void tick() {
     running.removeIf(it -> it.job.hasEnded());
     if (tools.time().nowMs() >= passAtMs) {
-      passAtMs = tools.time().nowMs() + PASS_EVERY_MS;
+      passAtMs = tools.time().nowMs() + BaseMirror.PASS_EVERY_MS;
       planPass();
     }
     if (running.isEmpty() && !pass.isEmpty() && hasTimeToSpare()) {
@@ -87,7 +82,7 @@ public final class Placer {
   }
 
   private boolean hasTimeToSpare() {
-    return tools.disk().takesBackfill() && tools.fetcher().hasTimeToSpare();
+    return mirror.isDone() && tools.disk().takesBackfill() && tools.fetcher().hasTimeToSpare();
   }
 
   private boolean hasRoom() {
@@ -98,21 +93,12 @@ public final class Placer {
   private void planPass() {
     pass.clear();
     double bytesPerSecond = UNORDERED_SHARE * limits.linkBytesPerSecond();
-    double roomBytes = OWNED_BASES_SHARE * tools.disk().unpinnedBytes();
-    for (Listed listed : catalogue) {
-      roomBytes -= listed.baseBytes * tools.remotes().owners.shareOfRegion();
-      if (roomBytes >= 0) {
-        pass.add(
-            new PlacementJob(
-                listed.show, PlacementJob.Kind.OWNED_BASES, 0, bytesPerSecond, _ -> {}));
-      }
-    }
     catalogue.stream()
-        .filter(Listed::popular)
+        .filter(ListedShow::popular)
         .forEach(
             it ->
                 pass.add(
                     new PlacementJob(
-                        it.show, PlacementJob.Kind.POPULAR, 0, bytesPerSecond, _ -> {})));
+                        it.show(), PlacementJob.Kind.POPULAR, 0, bytesPerSecond, _ -> {})));
   }
 }

@@ -22,8 +22,6 @@ import java.util.stream.IntStream;
 
 /** Carries out one {@link PlacementJob}: a single pass over its segments, at its pace. */
 final class ShowPlacement {
-  /** Sites go through so many segments in orders of their own, so that every owner is busy. */
-  private static final int BLOCK_SEGMENTS = 128;
 
   private static final long RETRY_MS = 250;
 
@@ -72,7 +70,7 @@ final class ShowPlacement {
     }
     underWay++;
     this.<Long>persist(
-        waiter -> place(segment, waiter),
+        waiter -> SegmentWarming.start(shows.loader(job.show), segment, job.isOrdered(), tools, waiter),
         _ -> {
           underWay--;
           job.done.incrementAndGet();
@@ -85,26 +83,20 @@ final class ShowPlacement {
   private void plan(CachedShow show) {
     Manifest manifest = show.catalog().manifest();
     Owners owners = tools.remotes().owners;
-    boolean bases = job.kind == PlacementJob.Kind.OWNED_BASES;
+    
     segmentBytes =
         SegmentIndex.BYTES
-            + (bases ? manifest.bitrates().baseBytes() : manifest.bitrates().segmentBytes());
+            + manifest.bitrates().segmentBytes();
     IntStream.range(0, manifest.segments())
-        .filter(it -> owners.owns(job.show, it, bases ? OwnerRank.REGION : OwnerRank.SITE))
+        .filter(it -> owners.owns(job.show, it, OwnerRank.SITE))
         .forEach(own::set);
     BitSet held =
         switch (job.kind) {
           case ORDERED -> new BitSet();
-          case OWNED_BASES -> tools.disk().basesOf(job.show);
+          
           case REFILL, POPULAR -> tools.disk().wholeOf(job.show);
         };
-    own.stream()
-        .filter(it -> !held.get(it))
-        .boxed()
-        .sorted(
-            Comparator.<Integer>comparingInt(it -> it / BLOCK_SEGMENTS)
-                .thenComparingDouble(it -> owners.ownLot(job.show, it)))
-        .forEach(waiting::add);
+    waiting.addAll(owners.inOwnOrder(job.show, own.stream().filter(it -> !held.get(it))));
     job.done.set(manifest.segments() - waiting.size());
     // Half of the free room is left to what viewers will ask for.
     if (job.kind == PlacementJob.Kind.POPULAR
@@ -118,15 +110,6 @@ final class ShowPlacement {
     endIfDone();
   }
 
-  private void place(int segment, Waiter<Long> waiter) {
-    ShowLoader loader = shows.loader(job.show);
-    if (job.kind == PlacementJob.Kind.OWNED_BASES) {
-      // One that fails is left to the next pass.
-      loader.storeBase(segment, () -> waiter.done().accept(0L));
-    } else {
-      SegmentWarming.start(loader, segment, job.isOrdered(), tools, waiter);
-    }
-  }
 
   private <T> void persist(Consumer<Waiter<T>> work, Consumer<T> done, int attempt) {
     if (job.hasEnded()) {

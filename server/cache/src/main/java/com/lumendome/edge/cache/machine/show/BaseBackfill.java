@@ -31,8 +31,6 @@ public final class BaseBackfill {
   /** Enough to keep that rate with a source that takes half a second. */
   private static final int MOST_AT_ONCE = 16;
 
-  /** A little less than the disk keeps for base layers, or it would evict what this fetches. */
-  private static final double DISK_SHARE = 0.8 * DiskLedger.BASE_SHARE;
 
   private static final long PLAN_EVERY_MS = 1_000;
 
@@ -48,23 +46,22 @@ public final class BaseBackfill {
   }
 
   private final Queue<Stretch> plan = new PriorityQueue<>(Comparator.comparingInt(Stretch::lead));
-  private final Supplier<Collection<ShowLoader>> shows;
+  private final List<Stretch> stretches = new ArrayList<>();
+ private final Supplier<Collection<ShowLoader>> shows;
   private final Map<Digest, BitSet> storedAtPlan = new HashMap<>();
   private final ShowLoader.Tools tools;
-  private final double mostBytes;
   private long planAtMs;
   private long fetchAtUs;
   private int longestLead;
   private int underWay;
 
-  public BaseBackfill(
-      CacheLimits limits, ShowLoader.Tools tools, Supplier<Collection<ShowLoader>> shows) {
+  BaseBackfill( ShowLoader.Tools tools, Supplier<Collection<ShowLoader>> shows) {
     this.tools = tools;
     this.shows = shows;
-    mostBytes = limits.diskBytes() * DISK_SHARE;
+    
   }
 
-  public void tick() {
+  void tick() {
     long nowMs = tools.time().nowMs();
     if (nowMs >= planAtMs) {
       planAtMs = nowMs + PLAN_EVERY_MS;
@@ -81,10 +78,23 @@ public final class BaseBackfill {
     }
   }
 
+  boolean isDone() {
+    return plan.isEmpty();
+  }
+
+  /** What the disk is to hold ahead of all playheads. */
+  double plannedBytes() {
+    return bytes(stretches);
+  }
+
+  double plannedBytes(Digest show) {
+    return bytes(stretches.stream().filter(it -> it.loader.id.equals(show)).toList());
+  }
+
   private void plan() {
     double roomBytes =
-        Math.min(mostBytes, DISK_SHARE * tools.disk().unpinnedBytes() / DiskLedger.BASE_SHARE);
-    List<Stretch> stretches = new ArrayList<>();
+        BaseMirror.DISK_SHARE * tools.disk().unpinnedBytes();
+    stretches.clear();
     for (ShowLoader loader : shows.get()) {
       NavigableSet<Integer> playheads = loader.playheads.segments();
       for (int from : playheads) {
@@ -104,8 +114,8 @@ public final class BaseBackfill {
   }
 
   /** What was played stays until the playhead leaves its extent. */
-  private double bytes(List<Stretch> stretches) {
-    return stretches.stream()
+  private double bytes(List<Stretch> some) {
+ return some.stream()
         .mapToDouble(
             it ->
                 storedBytes(it)

@@ -50,6 +50,7 @@ public final class Owners {
   /** The shares of a site's machines are told rounded, and may not add up to one. */
   private static final double NEARLY_WHOLE = 0.9;
 
+  private static final int BLOCK_SEGMENTS = 128;
   private static final int KEEPERS = 2;
   private static final int LAST_RESORTS = 3;
   private static final int ANY_SEGMENT = Integer.MIN_VALUE;
@@ -157,10 +158,14 @@ public final class Owners {
     this.shareOnDisk = shareOnDisk;
   }
 
-  /** Whether this edge owns the segment for its site or its region, whoever is down. */
+  /**
+   * Whether this edge owns the segment for its site or its region, whoever is down. In no rank it
+   * owns all.
+   */
   public boolean owns(Digest show, int segment, OwnerRank as) {
-    return own.machineFor(show, segment, true) == null
-        && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true)));
+    return as == OwnerRank.NONE
+        || (own.machineFor(show, segment, true) == null
+            && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true))));
   }
 
   /**
@@ -176,14 +181,26 @@ public final class Owners {
     return own.machines.stream().anyMatch(machine -> remote.equals(machine.remote));
   }
 
-  /** The lower it is, the likelier that other sites want the segment from this one. */
-  public double ownLot(Digest show, int segment) {
-    return fleet.size() < 2 ? segment : own.lot(key(show, segment));
+  /**
+   * The order in which to fetch many segments. Within each block, those come first that other sites
+   * are likeliest to want from this one, so that every owner is busy.
+   */
+  public List<Integer> inOwnOrder(Digest show, IntStream segments) {
+    return segments
+        .boxed()
+        .sorted(
+            Comparator.<Integer>comparingInt(it -> it / BLOCK_SEGMENTS)
+                .thenComparingDouble(it -> fleet.size() < 2 ? it : own.lot(key(show, it))))
+        .toList();
   }
 
-  /** About how much of each show this edge owns there. */
-  public double shareOfRegion() {
-    return own.machines.getFirst().mbps / region.stream().mapToDouble(OwningSite::mbps).sum();
+  /** About how much of each show that is. */
+  public double shareOwned(OwnerRank as) {
+    return switch (as) {
+      case NONE -> 1;
+      case SITE -> shareOfSite;
+      default -> own.machines.getFirst().mbps / region.stream().mapToDouble(OwningSite::mbps).sum();
+    };
   }
 
   /** A viewer has come to this segment. */
