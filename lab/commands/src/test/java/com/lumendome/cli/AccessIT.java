@@ -49,8 +49,10 @@ class AccessIT {
 
   @Test
   void unpublishingATitleTakesAllItsVersionsDownUntilOneIsPublishedAgain() {
-    String first = lumen(0, "publish", "opener", "--seconds", "40", "--seed", "1");
-    String second = lumen(0, "publish", "opener", "--seconds", "2", "--seed", "2");
+    String first =
+        lumen(0, "publish", "opener", "--seconds", "40", "--seed", "1").lines().toList().getLast();
+    String second =
+        lumen(0, "publish", "opener", "--seconds", "2", "--seed", "2").lines().toList().getLast();
     try (HeadsetPlayer player = playing(lumen(0, "ticket", first, "bob"))) {
       assertThat(lumen(0, "unpublish", "opener")).contains(first, second);
       assertThat(failure(player).kind()).isEqualTo(PlayerException.Kind.UNKNOWN_SHOW);

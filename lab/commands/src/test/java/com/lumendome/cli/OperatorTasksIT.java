@@ -185,7 +185,8 @@ class OperatorTasksIT {
   /** Each version takes 9 MB, and the disk cache of s2 holds 22. */
   @Test
   void warmingKnowsWhichVersionsHaveTicketsAndPushesNothingOutUnasked() {
-    String sold = lumen(0, "publish", "gala", "--seconds", "10", "--seed", "1");
+    String sold =
+        lumen(0, "publish", "gala", "--seconds", "10", "--seed", "1").lines().toList().getLast();
     lumen(0, "ticket", "gala", "hal");
     assertThat(lumen(0, "publish", "gala", "--seconds", "10", "--seed", "2"))
         .contains("earlier version " + sold);

@@ -275,7 +275,11 @@ final class SimulateCommand implements Callable<Integer> {
     try (Progress progress = new Progress("Schedules")) {
       results =
           new Trials(policy, out)
-              .run(count, i -> mirrored ? trials.apply(i).mirrored() : trials.apply(i), draws, done -> progress.show(done, (long) count * draws));
+              .run(
+                  count,
+                  i -> mirrored ? trials.apply(i).mirrored() : trials.apply(i),
+                  draws,
+                  done -> progress.show(done, (long) count * draws));
     }
     console().println(results.counts().table(baseline));
     console().println(results.summary());

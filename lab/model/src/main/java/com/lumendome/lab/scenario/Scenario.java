@@ -217,7 +217,9 @@ public record Scenario(
   public record Cache(
       Optional<Integer> memoryMb,
       Optional<Integer> diskMb,
-      boolean warm, boolean mirrored, Optional<Integer> poolSeconds) {
+      boolean warm,
+      boolean mirrored,
+      Optional<Integer> poolSeconds) {
     public static final Cache DEFAULT = new Cache(Optional.empty(), Optional.empty(), false);
 
     public Cache(Optional<Integer> memoryMb, Optional<Integer> diskMb, boolean warm) {

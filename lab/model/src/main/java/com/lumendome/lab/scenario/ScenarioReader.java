@@ -197,7 +197,7 @@ public final class ScenarioReader {
         cache.find("disk_mb").map(mb -> mb.integer(0, 1 << 29)),
         cache.find("warm").map(YamlValue::flag).orElse(false),
         cache.find("mirrored").map(YamlValue::flag).orElse(false),
- cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
+        cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
   }
 
   private static List<Show> shows(YamlValue list, Path folder, long durationUs) {

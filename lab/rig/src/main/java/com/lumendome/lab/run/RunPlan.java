@@ -1,6 +1,5 @@
 package com.lumendome.lab.run;
 
-import com.lumendome.media.BadInputException;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
@@ -9,6 +8,7 @@ import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.scenario.TraceReview;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.SteeringMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -39,9 +39,11 @@ public record RunPlan(
     Scenario scenario = TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering);
     ThrottledDisk.refuseIfLeftOut(scenario.faults());
     if (scenario.backend().cache().mirrored()) {
-      throw new BadInputException("'cache.mirrored' is only simulated; real sites mirror by themselves from their second minute on");
+      throw new BadInputException(
+          "'cache.mirrored' is only simulated; real sites mirror by themselves from their second minute on");
     }
-    return scenario; }
+    return scenario;
+  }
 
   RunFacts facts(
       Scenario scenario,

@@ -27,10 +27,10 @@ final class PhantomDisk {
   }
 
   void mirror(PhantomShow show) {
- disk.warmLike(show.baseOnDisk());
- }
+    disk.warmLike(show.baseOnDisk());
+  }
 
- void backUp(Fault.Rollback rollback) {
+  void backUp(Fault.Rollback rollback) {
     backups.put(rollback, disk.copy());
   }
 

@@ -42,7 +42,7 @@ final class PhantomShow {
   private final AtomicReferenceArray<SegmentIndex> indexes;
 
   private @Nullable ModelDisk onDisk;
- private @Nullable ModelDisk baseOnDisk;
+  private @Nullable ModelDisk baseOnDisk;
 
   PhantomShow(Scenario.Show show, double byteScale) {
     indexes = new AtomicReferenceArray<>(show.seconds());

@@ -1,8 +1,5 @@
 package com.lumendome.lab.sim;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
@@ -35,9 +32,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An edge: the production site and cache, and its link to the viewers. */
@@ -212,10 +212,18 @@ final class SiteProgram implements Program, SiteLog {
   /** With what the scenario says that it holds at the start. */
   private void stockDisk() {
     Scenario scenario = world.scenario();
-    Set<String> warm = scenario.warmViewers().filter(viewer -> viewer.site().equals(spec.id())).map(Scenario.Viewer::show).collect(Collectors.toCollection(LinkedHashSet::new));
+    Set<String> warm =
+        scenario
+            .warmViewers()
+            .filter(viewer -> viewer.site().equals(spec.id()))
+            .map(Scenario.Viewer::show)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     warm.forEach(show -> disk.warm(world.show(show)));
     if (scenario.backend().cache().mirrored()) {
-      scenario.shows().stream().map(Scenario.Show::id).filter(show -> !warm.contains(show)).forEach(show -> disk.mirror(world.show(show)));
+      scenario.shows().stream()
+          .map(Scenario.Show::id)
+          .filter(show -> !warm.contains(show))
+          .forEach(show -> disk.mirror(world.show(show)));
     }
   }
 

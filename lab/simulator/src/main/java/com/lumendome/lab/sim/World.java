@@ -1,8 +1,8 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.scenario.Fault;
@@ -109,7 +109,9 @@ final class World {
   }
 
   List<ListedShow> catalogue() {
-    return shows.values().stream().map(it -> new ListedShow(it.id(), it.segments(), false)).toList();
+    return shows.values().stream()
+        .map(it -> new ListedShow(it.id(), it.segments(), false))
+        .toList();
   }
 
   Map<Digest, PhantomShow> published() {

@@ -47,7 +47,10 @@ public record Trial(
   /** The same schedule, in a fleet that has run long enough to hold every base layer. */
   public Trial mirrored() {
     Scenario.Backend own = scenario.backend();
-    return with(scenario.seed(), new Scenario.Backend(own.registrarGroups(), own.traceGroups(), own.cache().withMirror(), own.originLink()));
+    return with(
+        scenario.seed(),
+        new Scenario.Backend(
+            own.registrarGroups(), own.traceGroups(), own.cache().withMirror(), own.originLink()));
   }
 
   Trial with(long seed, Scenario.Backend backend) {

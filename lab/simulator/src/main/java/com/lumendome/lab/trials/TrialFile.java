@@ -34,7 +34,7 @@ public final class TrialFile {
               it -> it.withValueInclusion(JsonInclude.Include.NON_ABSENT))
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .disable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-.addMixIn(Fault.class, FaultKinds.class)
+          .addMixIn(Fault.class, FaultKinds.class)
           .registerSubtypes(Fault.class.getPermittedSubclasses())
           .addMixIn(LinkTrace.class, LinkTraceFields.class)
           .build();

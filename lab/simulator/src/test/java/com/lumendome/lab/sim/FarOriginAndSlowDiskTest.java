@@ -79,6 +79,42 @@ class FarOriginAndSlowDiskTest {
         .isGreaterThan(play(WARM).quality().view().worst5Db() - 0.2);
   }
 
+  /** The disks of both sites are slow half of the time, or from mid-play on. */
+  @ParameterizedTest
+  @CsvSource({
+    "warm, 0, 1.1",
+    "warm, 200, 1.1",
+    "warm, 600, 20",
+    "mirrored, 0, 20",
+    "mirrored, 5, 1.1"
+  })
+  void slowDisksCauseNoStallAmidJoinsAndAFailover(String held, int iops, double forS)
+      throws IOException {
+    StringBuilder yaml =
+        new StringBuilder(
+            """
+            name: test
+            seed: 5
+            duration_s: 18
+            origin_rtt_ms: 100
+            cache: {disk_mb: 40000, %s: true}
+            generate: {site_viewers: [30, 100], site_link_mbps: [500], shows: 2, show_seconds: 600,
+                       timing: scattered, join_over_s: 8, rtt_ms: [10, 80], history: 0}
+            faults:
+            - {at_s: 11, do: crash, target: s1}
+            """
+                .formatted(held));
+    for (double atS = 3; atS < 18; atS += 2 * forS) {
+      for (String site : List.of("s1", "s2")) {
+        yaml.append(
+            "- {at_s: %s, do: slow_disk, target: %s, iops: %d, for_s: %s}\n"
+                .formatted(atS, site, iops, forS));
+      }
+    }
+
+    assertThat(playAll(yaml.toString()).quality().stallS()).isZero();
+  }
+
   @Test
   void withNoOriginAWarmedDiskIsAllThatCounts() throws IOException {
     String noOrigins =

@@ -26,7 +26,7 @@ class NarrowOriginsTest {
   private static final double BASE_MBPS = 1.33;
 
   @TempDir Path folder;
- private boolean mirrored;
+  private boolean mirrored;
 
   /** A site needs one stream of base layers for a premiere, and on demand one for each viewer. */
   @ParameterizedTest
@@ -62,6 +62,10 @@ class NarrowOriginsTest {
   @Test
   @KnownBug(journal = "narrow-origins-stall-near-the-limit", failsWith = "stalled")
   void norWhenAllJoinInOneSecond() throws IOException {
+    assertNoStallInARush();
+  }
+
+  private void assertNoStallInARush() throws IOException {
     assertThat(play(4, 1, "scattered", 4, 1.3 * 4 * BASE_MBPS / 2, false).quality().stallS())
         .as("stalled")
         .isZero();
@@ -71,10 +75,12 @@ class NarrowOriginsTest {
   void suchARushDoesNotStallOnceTheShowsAreMirrored() throws IOException {
     mirrored = true;
 
-    norWhenAllJoinInOneSecond();
+    assertNoStallInARush();
   }
 
-  private Report play( int viewers, int joinOverS, String timing, int shows, double originMbps, boolean stated) throws IOException {
+  private Report play(
+      int viewers, int joinOverS, String timing, int shows, double originMbps, boolean stated)
+      throws IOException {
     String yaml =
         String.format(
             Locale.ROOT,
@@ -90,7 +96,9 @@ class NarrowOriginsTest {
                        timing: %s, join_over_s: %d, rtt_ms: [10, 60], history: 0}
             """,
             originMbps,
-            stated, mirrored, viewers,
+            stated,
+            mirrored,
+            viewers,
             shows,
             timing,
             joinOverS);

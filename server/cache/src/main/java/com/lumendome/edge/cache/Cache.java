@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.edge.cache.machine.port.MirrorState;
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.cache.machine.disk.Pin;
@@ -9,13 +7,14 @@ import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
 import com.lumendome.edge.cache.machine.placement.OwnPart;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
-import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.HealthPort;
+import com.lumendome.edge.cache.machine.port.ListedShow;
+import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;

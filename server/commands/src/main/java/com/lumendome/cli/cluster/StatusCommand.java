@@ -223,7 +223,12 @@ public final class StatusCommand implements Callable<Integer> {
     }
     JsonNode mirror = detail.path("fill").path("mirror");
     if (mirror.path("shows").asInt(0) > 0) {
-      notes.add("%s of %s base layers%s".formatted(mirror.path("whole"), mirror.path("shows"), mirror.path("is_full").asBoolean(false) ? " (no room for more)" : ""));
+      notes.add(
+          "%s of %s base layers%s"
+              .formatted(
+                  mirror.path("whole"),
+                  mirror.path("shows"),
+                  mirror.path("is_full").asBoolean(false) ? " (no room for more)" : ""));
     }
     notes.addAll(steering.of(status.id()));
     return String.join(", ", notes);

@@ -1,12 +1,8 @@
 package com.lumendome.cli.cluster;
 
-import java.util.Locale;
-import com.lumendome.edge.cache.machine.show.BaseMirror;
-import java.util.function.ToDoubleFunction;
-import java.util.Comparator;
-import java.util.Optional;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.edge.cache.machine.show.BaseMirror;
 import com.lumendome.edge.site.Thresholds;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.BadInputException;
@@ -22,12 +18,16 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -87,12 +87,24 @@ public final class ValidateCommand implements Callable<Integer> {
 
   private static Optional<String> describeMirror(ClusterFile cluster) {
     ToDoubleFunction<SiteSpec> hours =
-        site -> site.machines().ids().stream()
-            .mapToDouble(id -> BaseMirror.DISK_SHARE * ((long) cluster.site(id).cacheDiskMb() << 20) / BaseMirror.storedBytes(cluster.bitratesAt(id)) / 3_600)
-            .sum();
+        site ->
+            site.machines().ids().stream()
+                .mapToDouble(
+                    id ->
+                        BaseMirror.DISK_SHARE
+                            * ((long) cluster.site(id).cacheDiskMb() << 20)
+                            / BaseMirror.storedBytes(cluster.bitratesAt(id))
+                            / 3_600)
+                .sum();
     return cluster.wholeSites().stream()
         .min(Comparator.comparingDouble(hours))
-        .map(site -> String.format(Locale.ROOT, "Every site has room for the base layers of %,.1f hours of shows; %s has the least.", hours.applyAsDouble(site), site.id()));
+        .map(
+            site ->
+                String.format(
+                    Locale.ROOT,
+                    "Every site has room for the base layers of %,.1f hours of shows; %s has the least.",
+                    hours.applyAsDouble(site),
+                    site.id()));
   }
 
   private static Table sites(ClusterFile cluster) {

@@ -1,10 +1,10 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.ops.NodePoll;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.edge.server.shows.MirroredShow;
+import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.SiteSpec;
+import com.lumendome.node.http.OperatorClient;
+import com.lumendome.node.ops.NodePoll;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,17 +36,23 @@ record MirrorSurvey(
       }
     }
     MirrorSurvey survey =
-        new MirrorSurvey(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+        new MirrorSurvey(
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (SiteSpec site : cluster.wholeSites()) {
       List<String> machines = site.machines().ids();
       List<MirroredShow> lacking =
-          machines.stream().map(answers::get).filter(Objects::nonNull).filter(it -> it.share() < 1).toList();
+          machines.stream()
+              .map(answers::get)
+              .filter(Objects::nonNull)
+              .filter(it -> it.share() < 1)
+              .toList();
       if (!answers.keySet().containsAll(machines)) {
         survey.silent.add(site.id());
       } else if (lacking.isEmpty()) {
         survey.holding.add(site.id());
       } else {
-        (lacking.stream().anyMatch(MirroredShow::isFull) ? survey.full : survey.fetching).add(site.id());
+        (lacking.stream().anyMatch(MirroredShow::isFull) ? survey.full : survey.fetching)
+            .add(site.id());
       }
     }
     return survey;
@@ -66,6 +72,8 @@ record MirrorSurvey(
   private static String named(String state, List<String> sites) {
     return sites.isEmpty()
         ? ""
-        : ". %s: %s".formatted(state, sites.size() > 5 ? sites.size() + " sites" : String.join(", ", sites));
+        : ". %s: %s"
+            .formatted(
+                state, sites.size() > 5 ? sites.size() + " sites" : String.join(", ", sites));
   }
 }

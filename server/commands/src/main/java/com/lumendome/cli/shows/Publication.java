@@ -57,7 +57,7 @@ final class Publication implements AutoCloseable {
   private final ClusterFile cluster;
   private final Consumer<String> notes;
   private final Optional<Clients> clients;
- private boolean committed;
+  private boolean committed;
 
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
@@ -223,7 +223,7 @@ final class Publication implements AutoCloseable {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
     }
     committed = true;
- AccessClient nodes = new AccessClient(cluster, up.origins.client());
+    AccessClient nodes = new AccessClient(cluster, up.origins.client());
     if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
       // Until they have the change, sites refuse its earlier tickets.
       nodes
@@ -240,6 +240,11 @@ final class Publication implements AutoCloseable {
       SoldVersion.among(versions, nodes.survey()).forEach(sold -> notes.accept(sold.notice()));
     }
     return show;
+  }
+
+  /** Whether a show has been put on sale. */
+  boolean isCommitted() {
+    return committed;
   }
 
   @Override
@@ -292,11 +297,6 @@ final class Publication implements AutoCloseable {
   }
 
   /** Asked anew each time, since a film may take a day. */
-  /** Whether a show has been put on sale. */
-  boolean isCommitted() {
-    return committed;
-  }
-
   private Optional<Clients> running() {
     List<Member> nodes =
         Stream.concat(cluster.origins().stream(), cluster.registrarGroups().getFirst().stream())

@@ -1,7 +1,5 @@
 package com.lumendome.cli.shows;
 
-import java.util.concurrent.locks.LockSupport;
-import java.time.Duration;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -37,10 +35,12 @@ import com.lumendome.store.ShowUpload;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -92,7 +92,9 @@ public final class PublishCommand implements Callable<Integer> {
           "Make nothing, but check and put on sale a copy in the shows folder's .incoming, or one that 'lumen shows' says is kept off sale. TITLE may be its id.")
   private boolean keep;
 
-  @Option(names = "--wait", description = "Wait until the sites hold the show's base layer. Exits with 3 if one cannot.")
+  @Option(
+      names = "--wait",
+      description = "Wait until the sites hold the show's base layer. Exits with 3 if one cannot.")
   private boolean waits;
 
   @Spec private CommandSpec spec;
@@ -120,7 +122,7 @@ public final class PublishCommand implements Callable<Integer> {
             ? cluster.settings().shows()
             : cluster.dataFolder(cluster.member(origin, Role.ORIGIN).id());
     boolean mirrored;
- try (Publication publication = new Publication(cluster, this::note)) {
+    try (Publication publication = new Publication(cluster, this::note)) {
       publication.catalogue(); // It refuses during an upgrade, before any work is done.
       Copy copy;
       if (bucket.isPresent()) {
@@ -135,10 +137,11 @@ public final class PublishCommand implements Callable<Integer> {
         copy = keep ? keep(shows, storage, publication) : make(cluster, storage, publication);
       }
       mirrored = publication.isCommitted() && followMirror(cluster, copy.id());
- spec.commandLine().getOut().println(copy.id());
+      spec.commandLine().getOut().println(copy.id());
     }
     if (joined != null) {
-      joined.clear(); }
+      joined.clear();
+    }
     return waits && !mirrored ? ExitStatus.FAILED : ExitStatus.OK;
   }
 
@@ -180,7 +183,8 @@ public final class PublishCommand implements Callable<Integer> {
     if (spec.commandLine().getParseResult().matchedOptions().stream()
         .anyMatch(
             option ->
-                !List.of("--keep", "--av1-only", "--origin", "--wait").contains(option.longestName()))) {
+                !List.of("--keep", "--av1-only", "--origin", "--wait")
+                    .contains(option.longestName()))) {
       throw new BadInputException("--keep goes with no other option but --av1-only and --origin");
     }
     KeptCopy kept = KeptCopy.find(title, shows, storage, publication);

@@ -141,7 +141,8 @@ public final class EdgeServer {
         new Warmer(
             access.log(), node.id(), () -> node.cluster().site(node.id()).machines().site(), cache);
     warmer.addTo(node.routes());
-    node.own(new SitePlacement(() -> node.cluster().sites().size(), access.log(), cache, warmer)).addTo(node.routes());
+    node.own(new SitePlacement(() -> node.cluster().sites().size(), access.log(), cache, warmer))
+        .addTo(node.routes());
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
@@ -231,7 +232,8 @@ public final class EdgeServer {
             counted("lumen.cache.fetched.background.bytes"),
             cache.sentToSitesBytes(),
             counted("lumen.cache.link.in.bytes"),
-            counted("lumen.cache.link.out.bytes"), cache.mirrorState());
+            counted("lumen.cache.link.out.bytes"),
+            cache.mirrorState());
     return await(
         node.loop().call(_ -> driver.status(linkStatus(), meters, fill, viewings.totals())));
   }

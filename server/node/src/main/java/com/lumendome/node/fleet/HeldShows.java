@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * How much of each show a site has on its disk, and which are being watched there. Each is one int,
  * of 27 bits of the id, one that says whether it is watched, and 4 for the share on disk. A base
- * layer that is held without its sharp tiles has an int of its own, with the id's bits inverted. One more int, with no state, counts those.
+ * layer that is held without its sharp tiles has an int of its own, with the id's bits inverted.
+ * One more int, with no state, counts those.
  */
 public final class HeldShows {
   public static final HeldShows NONE = new HeldShows(new int[0]);
@@ -31,13 +32,18 @@ public final class HeldShows {
 
   private final int[] rising;
   private final int fingerprint;
- private final int shows;
+  private final int shows;
 
   private HeldShows(int[] entries) {
     rising = entries;
     Arrays.sort(rising);
     fingerprint = Arrays.hashCode(rising);
-    shows = rising.length - IntStream.of(rising).filter(it -> (it & STATE) == 0).map(it -> 1 + it / (STATE + 1)).sum();
+    shows =
+        rising.length
+            - IntStream.of(rising)
+                .filter(it -> (it & STATE) == 0)
+                .map(it -> 1 + it / (STATE + 1))
+                .sum();
   }
 
   /**
@@ -83,7 +89,7 @@ public final class HeldShows {
   }
 
   private static int baseKey(int key) {
- return ~key & ~STATE;
+    return ~key & ~STATE;
   }
 
   /** From 0 to 1, for a show's {@link #key}. One that is being watched counts as whole. */

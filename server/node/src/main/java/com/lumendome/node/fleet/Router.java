@@ -207,8 +207,8 @@ public final class Router {
   private final class Weighing {
     private final double[] ms;
     private final int show;
- 
- private final boolean inAdvance;
+
+    private final boolean inAdvance;
     private final long nowUs;
     private int nearest;
 
@@ -220,8 +220,8 @@ public final class Router {
       this.ms = ms;
       this.show = HeldShows.key(show);
       this.nowUs = nowUs;
- 
- for (int i = 0; i < ms.length; i++) {
+
+      for (int i = 0; i < ms.length; i++) {
         nearest = ms[i] < ms[nearest] ? i : nearest;
       }
       nearestUsable = nearest;
@@ -256,7 +256,11 @@ public final class Router {
       Predicate<String> isOpen = id -> of(distances.numberOf(id)).state() == State.OPEN;
       List<String> near = Shortlist.of(neighbors.toList(), LISTED - 1, map::siteOf, isOpen);
       List<String> ranked = refuges.computeIfAbsent(home, Router.this::bestRefugesOf);
-      List<String> open = ranked.stream().filter(isOpen).sorted(Comparator.comparing(id -> !holdsBase(id))).toList();
+      List<String> open =
+          ranked.stream()
+              .filter(isOpen)
+              .sorted(Comparator.comparing(id -> !holdsBase(id)))
+              .toList();
       List<String> openFirst = Stream.concat(open.stream(), ranked.stream()).distinct().toList();
       return new Routing(
           Stream.concat(Stream.of(home), near.stream()).toList(),
@@ -265,7 +269,7 @@ public final class Router {
 
     private boolean holdsBase(String edge) {
       FleetGossip.News news = gossip.of(edge, nowUs);
- return news != null && news.shows().baseShareOnDisk(show) > 0.5;
+      return news != null && news.shows().baseShareOnDisk(show) > 0.5;
     }
 
     /** A machine shares with its open siblings what the viewers at the closed ones leave. */
@@ -314,7 +318,7 @@ public final class Router {
       int others = shows.shows() - (holds > 0 ? 1 : 0) + Math.min(1, coming + later);
       double crowded = Math.clamp(others / CROWDED_SHOWS, 0, 1);
       double forShow = 1 + (1 - holds) * (1 - holds) * (LACKS_SHOW + crowded * draw);
- forShow *= 1 + (1 - Math.max(holds, shows.baseShareOnDisk(show))) * LACKS_BASE;
+      forShow *= 1 + (1 - Math.max(holds, shows.baseShareOnDisk(show))) * LACKS_BASE;
       double detourMs = Math.max(0, ms[number] - ms[nearestUsable]);
       double felt = price * Math.pow(FACTOR_A_DETOUR_MS, detourMs);
       // Past the limit, a millisecond outweighs any price.

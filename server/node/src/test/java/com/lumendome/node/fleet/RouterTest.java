@@ -76,7 +76,8 @@ class RouterTest {
     assertThat(best(NEAR_S5)).isEqualTo("s6");
   }
 
-  @Test void steeringLeavesARoutedViewerLessSlackTheScarcerRateIs() {
+  @Test
+  void steeringLeavesARoutedViewerLessSlackTheScarcerRateIs() {
     assertThat(Router.tolerance(0.04, true)).isCloseTo(2, within(0.01));
     assertThat(Router.tolerance(0.04, false)).isCloseTo(10, within(0.01));
     assertThat(Router.tolerance(0.2, true)).isCloseTo(1.19, within(0.01));

@@ -1,8 +1,5 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.cache.machine.show.BaseMirror;
-import com.lumendome.edge.cache.machine.port.MirrorState;
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.disk.Pin;
 import com.lumendome.edge.cache.machine.fetch.Fetcher;
@@ -22,10 +19,12 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.ListedShow;
+import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.read.DiskReads;
-import com.lumendome.edge.cache.machine.show.BaseBackfill;
+import com.lumendome.edge.cache.machine.show.BaseMirror;
 import com.lumendome.edge.cache.machine.show.CachedShow;
 import com.lumendome.edge.cache.machine.show.MissRelay;
 import com.lumendome.edge.cache.machine.show.SegmentWarming;
@@ -117,7 +116,7 @@ public final class CacheMachine implements TileSource, SiteCache {
     outbox = new PeerOutbox(limits, time, inbox);
     peers = new PeerDesk(shows, tools, outbox);
     mirror = new BaseMirror(shows, tools);
- placer = new Placer(limits, shows, tools, mirror);
+    placer = new Placer(limits, shows, tools, mirror);
   }
 
   /** Runs a reply, a task from the inbox, or a call of a method of this class. */

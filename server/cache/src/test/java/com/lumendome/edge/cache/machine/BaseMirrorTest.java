@@ -49,7 +49,8 @@ class BaseMirrorTest {
     CacheRig rig = new CacheRig(false);
     rig.pass(2 * BaseMirror.FIRST_PASS_MS);
 
-    rig.cache.useCatalogue(List.of(new ListedShow(Digest.parse("ab".repeat(32)), 9, false), LISTED));
+    rig.cache.useCatalogue(
+        List.of(new ListedShow(Digest.parse("ab".repeat(32)), 9, false), LISTED));
     rig.pass(3_000);
 
     assertThat(rig.cache.mirrorState()).isEqualTo(new MirrorState(2, 1, false));

@@ -1,21 +1,14 @@
 package com.lumendome.edge.cache.machine;
 
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
-import com.lumendome.edge.cache.machine.placement.Placer;
 import com.lumendome.edge.cache.machine.port.Answer;
-import com.lumendome.edge.cache.machine.port.FeedingFleet;
-import com.lumendome.edge.cache.machine.port.FleetEdge;
-import com.lumendome.edge.cache.machine.port.Wanted;
-import com.lumendome.media.SegmentIndex;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -72,7 +65,6 @@ class PlacerTest {
     rig.pass(20_000);
     assertThat(ends).containsExactly(Optional.empty());
   }
-
 
   @ParameterizedTest
   @ValueSource(ints = {25, 100})

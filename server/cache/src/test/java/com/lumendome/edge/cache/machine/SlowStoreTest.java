@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache.machine;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.cache.machine.port.Wanted;
@@ -9,12 +7,14 @@ import com.lumendome.edge.site.session.TileSource.Show;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cache that has every base layer at hand, and takes 3 s for sharp tiles. */
 class SlowStoreTest {
   private final CacheRig rig = new CacheRig(false);
   private int segment;
- private long tileMs = 3_000;
+  private long tileMs = 3_000;
 
   @BeforeEach
   void slowStore() {

@@ -1,18 +1,15 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.node.http.Routes;
-import com.lumendome.node.http.Response;
-import com.lumendome.node.http.Access;
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.Cache;
-import com.lumendome.edge.cache.machine.placement.Placer;
-import com.lumendome.media.Bitrates;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.media.Digest;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.node.Background;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.control.ControlLog;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.Response;
+import com.lumendome.node.http.Routes;
 import com.lumendome.node.placement.PlacementState;
 import java.time.Duration;
 import java.util.Comparator;
@@ -61,13 +58,18 @@ public final class SitePlacement implements AutoCloseable {
   }
 
   public void addTo(Routes routes) {
-    routes.get(MirroredShow.PATH + "{show}", Access.METRICS, request -> Response.json(mirrored(Digest.parse(request.path("show")))));
+    routes.get(
+        MirroredShow.PATH + "{show}",
+        Access.METRICS,
+        request -> Response.json(mirrored(Digest.parse(request.path("show")))));
   }
 
   /** Of a show that this edge has not heard of yet, it has nothing. */
   private MirroredShow mirrored(Digest show) {
     int segments = log.part(ShowCatalogue.KIND).listing(show.toString()).seconds();
-    return new MirroredShow(segments == 0 ? 0 : Answers.await(cache.mirroredShare(show, segments)), cache.mirrorState().isFull());
+    return new MirroredShow(
+        segments == 0 ? 0 : Answers.await(cache.mirroredShare(show, segments)),
+        cache.mirrorState().isFull());
   }
 
   /**

@@ -1,7 +1,7 @@
 package com.lumendome.edge.server.tick;
 
-import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteStatus;
@@ -36,12 +36,14 @@ public record EdgeStatus(
     TcpControl.Status transport) {
   /**
    * {@code backgroundBytes} are those of the fetched for which nobody was waiting. The link's bytes
-   * leave out what the machines of one site hand each other. An edge of 0.6.1 says nothing of its {@code mirror}.
+   * leave out what the machines of one site hand each other. An edge of 0.6.1 says nothing of its
+   * {@code mirror}.
    */
   public record Fill(
       long fetchedBytes,
       long backgroundBytes,
       long sentToSitesBytes,
       long linkInBytes,
-      long linkOutBytes, @Nullable MirrorState mirror) {}
+      long linkOutBytes,
+      @Nullable MirrorState mirror) {}
 }

@@ -1,12 +1,11 @@
 package com.lumendome.edge.server.shows;
 
-import com.lumendome.edge.cache.machine.port.ListedShow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
-import com.lumendome.edge.cache.machine.placement.Placer;
+import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.node.catalogue.CatalogueChange;

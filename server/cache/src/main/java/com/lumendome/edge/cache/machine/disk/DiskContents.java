@@ -23,7 +23,6 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Keeps one disk's ledger true. It starts from the saved index, which may be old, and then

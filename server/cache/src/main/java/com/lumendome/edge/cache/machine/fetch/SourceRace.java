@@ -262,7 +262,8 @@ public final class SourceRace {
         !fetch.sharp
             || (fetch.isOptional()
                 && late.kind == Remote.Kind.STORE
-                && time.nowMs() - askedAtMs >= (isWaitedFor() ? remotes.graceMs(late) : SHARP_TRIAL_AFTER_MS));
+                && time.nowMs() - askedAtMs
+                    >= (isWaitedFor() ? remotes.graceMs(late) : SHARP_TRIAL_AFTER_MS));
     return suits && fetch.topLevel() <= 1 && owed.size() == 1 && remotes.takeTrial(fetch.sharp);
   }
 

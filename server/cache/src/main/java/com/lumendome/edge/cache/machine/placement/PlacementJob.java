@@ -14,7 +14,7 @@ public final class PlacementJob {
     ORDERED,
     /** The same for only the segments that the disks lack. */
     REFILL,
-    
+
     /** The whole show, as the first to be evicted. */
     POPULAR
   }

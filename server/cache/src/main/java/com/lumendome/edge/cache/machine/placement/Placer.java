@@ -1,12 +1,10 @@
 package com.lumendome.edge.cache.machine.placement;
 
-import com.lumendome.edge.cache.machine.show.BaseMirror;
-import com.lumendome.edge.cache.machine.port.ListedShow;
-import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
+import com.lumendome.edge.cache.machine.port.ListedShow;
+import com.lumendome.edge.cache.machine.show.BaseMirror;
 import com.lumendome.edge.cache.machine.show.ShowLoader;
 import com.lumendome.edge.cache.machine.show.ShowTable;
-import com.lumendome.media.Digest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,8 +12,8 @@ import java.util.List;
 import java.util.Queue;
 
 /**
- * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places the popular shows. See
- * journal/placement.md.
+ * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places
+ * the popular shows. See journal/placement.md.
  */
 public final class Placer {
   /** Four segments at real size, which keep the path busy while one is written. */
@@ -23,12 +21,8 @@ public final class Placer {
 
   private static final int MOST_SEGMENTS = 16;
 
-
-
   /** Of the site's link, for what nobody has ordered: 200 Mbps, or a show in 90 minutes. */
   private static final double UNORDERED_SHARE = 0.02;
-
-
 
   private final List<ShowPlacement> running = new ArrayList<>();
   private final Queue<PlacementJob> pass = new ArrayDeque<>();
@@ -36,13 +30,13 @@ public final class Placer {
   private final ShowTable shows;
   private final ShowLoader.Tools tools;
   private final BaseMirror mirror;
- private final long firstPassAtMs;
+  private final long firstPassAtMs;
   private List<ListedShow> catalogue = List.of();
   private long passAtMs;
 
   public Placer(CacheLimits limits, ShowTable shows, ShowLoader.Tools tools, BaseMirror mirror) {
- this.mirror = mirror;
- this.limits = limits;
+    this.mirror = mirror;
+    this.limits = limits;
     this.shows = shows;
     this.tools = tools;
     firstPassAtMs = tools.time().nowMs() + BaseMirror.FIRST_PASS_MS;

@@ -13,7 +13,6 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import java.util.ArrayDeque;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -70,7 +69,8 @@ final class ShowPlacement {
     }
     underWay++;
     this.<Long>persist(
-        waiter -> SegmentWarming.start(shows.loader(job.show), segment, job.isOrdered(), tools, waiter),
+        waiter ->
+            SegmentWarming.start(shows.loader(job.show), segment, job.isOrdered(), tools, waiter),
         _ -> {
           underWay--;
           job.done.incrementAndGet();
@@ -83,17 +83,15 @@ final class ShowPlacement {
   private void plan(CachedShow show) {
     Manifest manifest = show.catalog().manifest();
     Owners owners = tools.remotes().owners;
-    
-    segmentBytes =
-        SegmentIndex.BYTES
-            + manifest.bitrates().segmentBytes();
+
+    segmentBytes = SegmentIndex.BYTES + manifest.bitrates().segmentBytes();
     IntStream.range(0, manifest.segments())
         .filter(it -> owners.owns(job.show, it, OwnerRank.SITE))
         .forEach(own::set);
     BitSet held =
         switch (job.kind) {
           case ORDERED -> new BitSet();
-          
+
           case REFILL, POPULAR -> tools.disk().wholeOf(job.show);
         };
     waiting.addAll(owners.inOwnOrder(job.show, own.stream().filter(it -> !held.get(it))));
@@ -109,7 +107,6 @@ final class ShowPlacement {
     }
     endIfDone();
   }
-
 
   private <T> void persist(Consumer<Waiter<T>> work, Consumer<T> done, int attempt) {
     if (job.hasEnded()) {

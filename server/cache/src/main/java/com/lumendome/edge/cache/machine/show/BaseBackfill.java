@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache.machine.show;
 
-import com.lumendome.edge.cache.machine.disk.DiskLedger;
-import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
@@ -31,7 +29,6 @@ public final class BaseBackfill {
   /** Enough to keep that rate with a source that takes half a second. */
   private static final int MOST_AT_ONCE = 16;
 
-
   private static final long PLAN_EVERY_MS = 1_000;
 
   /** The segments from one playhead until the next, and the first of them to fetch. */
@@ -47,7 +44,7 @@ public final class BaseBackfill {
 
   private final Queue<Stretch> plan = new PriorityQueue<>(Comparator.comparingInt(Stretch::lead));
   private final List<Stretch> stretches = new ArrayList<>();
- private final Supplier<Collection<ShowLoader>> shows;
+  private final Supplier<Collection<ShowLoader>> shows;
   private final Map<Digest, BitSet> storedAtPlan = new HashMap<>();
   private final ShowLoader.Tools tools;
   private long planAtMs;
@@ -55,10 +52,9 @@ public final class BaseBackfill {
   private int longestLead;
   private int underWay;
 
-  BaseBackfill( ShowLoader.Tools tools, Supplier<Collection<ShowLoader>> shows) {
+  BaseBackfill(ShowLoader.Tools tools, Supplier<Collection<ShowLoader>> shows) {
     this.tools = tools;
     this.shows = shows;
-    
   }
 
   void tick() {
@@ -92,8 +88,7 @@ public final class BaseBackfill {
   }
 
   private void plan() {
-    double roomBytes =
-        BaseMirror.DISK_SHARE * tools.disk().unpinnedBytes();
+    double roomBytes = BaseMirror.DISK_SHARE * tools.disk().unpinnedBytes();
     stretches.clear();
     for (ShowLoader loader : shows.get()) {
       NavigableSet<Integer> playheads = loader.playheads.segments();
@@ -115,7 +110,7 @@ public final class BaseBackfill {
 
   /** What was played stays until the playhead leaves its extent. */
   private double bytes(List<Stretch> some) {
- return some.stream()
+    return some.stream()
         .mapToDouble(
             it ->
                 storedBytes(it)

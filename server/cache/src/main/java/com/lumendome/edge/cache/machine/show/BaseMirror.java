@@ -1,26 +1,26 @@
 package com.lumendome.edge.cache.machine.show;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.ArrayList;
-import java.util.Map;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
+import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.cache.machine.port.MirrorState;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
-import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Owners;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -43,7 +43,7 @@ public final class BaseMirror {
   private static final long AGAIN_MS = 5_000;
 
   private static final long PROBE_EVERY_MS = 1_000;
- private static final int MOST_AT_ONCE = 16;
+  private static final int MOST_AT_ONCE = 16;
 
   /**
    * If not all fits, an edge keeps first what its region counts on it for, then what its site does,
@@ -64,12 +64,12 @@ public final class BaseMirror {
   private volatile List<ListedShow> catalogue = List.of();
   private volatile boolean full;
   private long passAtMs;
- private long probeAtMs;
- private long againMs = AGAIN_MS;
- private boolean hadWork;
+  private long probeAtMs;
+  private long againMs = AGAIN_MS;
+  private boolean hadWork;
   private double roomBytes;
   private int underWay;
- private int showsHeld;
+  private int showsHeld;
   private boolean opening;
 
   public BaseMirror(ShowTable shows, ShowLoader.Tools tools) {
@@ -117,10 +117,12 @@ public final class BaseMirror {
 
   public void tick() {
     backfill.tick();
- full |= tools.disk().unpinnedBytes() == 0;
+    full |= tools.disk().unpinnedBytes() == 0;
     // With no viewer, only these fetches can show that failing sources are well again.
     boolean probes = tools.remotes().isCutOff() && tools.time().nowMs() >= probeAtMs;
-    if (!backfill.isDone() || !tools.disk().takesBackfill() || !(probes || tools.fetcher().hasTimeToSpare())) {
+    if (!backfill.isDone()
+        || !tools.disk().takesBackfill()
+        || !(probes || tools.fetcher().hasTimeToSpare())) {
       return;
     }
     probeAtMs = tools.time().nowMs() + PROBE_EVERY_MS;
@@ -130,14 +132,18 @@ public final class BaseMirror {
         passAgain();
       }
       showsHeld = tools.disk().heldShares().size();
-      if (tools.time().nowMs() >= Math.max(firstPassAtMs, passAtMs) && pass.isEmpty() && underWay == 0) {
+      if (tools.time().nowMs() >= Math.max(firstPassAtMs, passAtMs)
+          && pass.isEmpty()
+          && underWay == 0) {
         planPass();
       }
       if (!pass.isEmpty()) {
         look(pass.remove());
       }
     }
-    for (int left = (probes ? 1 : MOST_AT_ONCE) - underWay; left > 0 && !fetches.isEmpty(); left--) {
+    for (int left = (probes ? 1 : MOST_AT_ONCE) - underWay;
+        left > 0 && !fetches.isEmpty();
+        left--) {
       fetches.remove().run();
     }
   }
@@ -149,8 +155,8 @@ public final class BaseMirror {
 
   private void planPass() {
     passAtMs = tools.time().nowMs() + PASS_EVERY_MS;
- againMs = hadWork ? Math.min(PASS_EVERY_MS, 2 * againMs) : AGAIN_MS;
- hadWork = false;
+    againMs = hadWork ? Math.min(PASS_EVERY_MS, 2 * againMs) : AGAIN_MS;
+    hadWork = false;
     roomBytes = DISK_SHARE * tools.disk().unpinnedBytes() - backfill.plannedBytes();
     // Sharp tiles keep half of the extents.
     int extents = DiskTier.MOST_EXTENTS / 2;
@@ -231,7 +237,7 @@ public final class BaseMirror {
   }
 
   private void passAgain() {
- hadWork = true;
+    hadWork = true;
     passAtMs = Math.min(passAtMs, tools.time().nowMs() + againMs);
   }
 }
