@@ -3,6 +3,7 @@ package com.lumendome.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.node.config.Address;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.files.DataFolder;
@@ -10,10 +11,27 @@ import com.lumendome.node.http.OperatorClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class UpIT {
+  @Test
+  void anEditFromWhileTheClusterWasDownIsInForceWhenItIsReady(@TempDir Path folder)
+      throws Exception {
+    LiveCluster.start(folder, 2, 1, UnaryOperator.identity()).close();
+    Path file = folder.resolve("cluster.yaml");
+    String before = ClusterFile.read(file).member("s1").address().toString();
+    String after = Address.loopback(LocalCluster.freePorts(1)).toString();
+    Files.writeString(file, Files.readString(file).replace(before, after));
+
+    try (LiveCluster cluster = new LiveCluster(folder, Launched.lumen(folder, "up", file))) {
+      cluster.up().awaitOutput("nodes are ready");
+
+      assertThat(InProcess.lumen(file, 0, "status")).containsPattern("Map 2 .* s1");
+    }
+  }
+
   @Test
   void aDrainedSiteAndATypoCostNeitherTheDashboardNorTheNodes(@TempDir Path folder)
       throws Exception {

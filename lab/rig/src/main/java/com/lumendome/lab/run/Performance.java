@@ -9,6 +9,7 @@ import com.lumendome.node.config.MapEdition;
 import com.lumendome.node.config.MapInFile;
 import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.Outcome;
 import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.map.MapState;
 import java.io.IOException;
@@ -113,11 +114,16 @@ final class Performance {
         .write(rig.folder().clusterFile());
     Path file = rig.folder().clusterFile();
     ClusterFile rest = new MapInFile(file).asWritten();
-    int version = KnownMap.committed(rest, file).edition().version();
-    // A cluster of release 0.6.1 may have no map in its log, and goes by the file.
-    if (version > 0) {
+    ClusterFile running = KnownMap.committed(rest, file).cluster();
+    // A cluster of release 0.6.1 goes by the file. On separate machines, another may be first.
+    if (!running.mapDigest().equals(rest.mapDigest())) {
       try (ControlClient log = new ControlClient(rest)) {
-        MapState.propose(log, version + 1, MapEdition.pack(rest), List.of()).join().orThrow();
+        Outcome outcome =
+            MapState.propose(log, running.mapVersion() + 1, MapEdition.pack(rest), List.of())
+                .join();
+        if (!(outcome instanceof Outcome.Refused)) {
+          outcome.orThrow();
+        }
       }
     }
     rig.alarm().sleep(RELOAD);

@@ -148,11 +148,13 @@ final class LocalOperator implements Runnable {
     }
     if (stamp.equals(stampAtStart)) {
       // The edit is older than the nodes, so nobody expects to have to restart them for it.
-      MapSurvey.of(supervisor.cluster(), _ -> true)
-          .statuses()
-          .filter(node -> node.ignoredEdit() != null)
-          .map(NodeStatus::id)
-          .forEach(supervisor::restart);
+      supervisor.keepStopped(
+          MapSurvey.of(supervisor.cluster(), _ -> true)
+              .statuses()
+              .filter(node -> node.ignoredEdit() != null)
+              .map(NodeStatus::id)
+              .toList());
+      supervisor.keepStopped(List.of());
     }
   }
 }

@@ -99,9 +99,10 @@ final class MapRollOut implements AutoCloseable {
     }
   }
 
-  /** The nodes that must not be running when the map is committed. */
+  /** The nodes that leave, or that could not be reached if they ran on as they are. */
   List<String> mustBeStopped() {
-    return Stream.concat(ids(MapChanges::removed).stream(), ids(MapChanges::regrouped).stream())
+    return Stream.of(ids(MapChanges::removed), ids(MapChanges::regrouped), ids(MapChanges::placed))
+        .flatMap(List::stream)
         .toList();
   }
 

@@ -74,11 +74,16 @@ public final class UpCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     long progressNs = System.nanoTime();
     boolean complained = false;
+    boolean settled = false;
     while (supervisor.tend()) {
       Thread.sleep(PERIOD);
       // The file may be edited meanwhile, and a node that has left it must not be asked.
       ClusterFile cluster = supervisor.cluster();
-      boolean settled = operator.hasSettled();
+      if (!settled && operator.hasSettled()) {
+        // It may have restarted some.
+        settled = true;
+        ready.clear();
+      }
       int before = ready.size();
       ask(supervisor, cluster);
       List<String> waiting = notReady(cluster).stream().map(Member::id).toList();

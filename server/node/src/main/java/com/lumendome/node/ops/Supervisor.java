@@ -88,7 +88,9 @@ public final class Supervisor implements AutoCloseable {
     }
     for (Member member : wanted()) {
       Slot slot = new Slot(launch(member.id()));
-      slot.fromTheStart = true;
+      // One that the file moves may be unable to take its old address, and must await the edit.
+      slot.fromTheStart =
+          own.find(member.id()).stream().allMatch(it -> it.address().equals(member.address()));
       slots.put(member.id(), slot);
     }
   }
@@ -123,10 +125,6 @@ public final class Supervisor implements AutoCloseable {
     }
   }
 
-  public synchronized void restart(String id) {
-    Optional.ofNullable(slots.get(id)).ifPresent(slot -> slot.child.askToStop());
-  }
-
   /** One pass of the upkeep. Call it about twice a second, until it returns false. */
   public synchronized boolean tend() throws IOException, InterruptedException {
     if (closed) {
@@ -141,7 +139,11 @@ public final class Supervisor implements AutoCloseable {
         restartIfDue(id, entry.getValue(), nowMs);
       } else if (!child.isAlive()) {
         slots.remove(id);
-        log.accept(id + " has left the cluster file, and is stopped");
+        log.accept(
+            id
+                + (cluster.find(id).isEmpty()
+                    ? " has left the cluster file, and is stopped"
+                    : " is stopped for an edit"));
       } else {
         child.askToStop();
       }
