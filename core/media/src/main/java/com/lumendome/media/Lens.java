@@ -33,7 +33,15 @@ public record Lens(double widthDeg, double heightDeg, double rollDeg) {
 
   /** For each row, the share of a tile whose left edge is 0 to 359 degrees right of the gaze. */
   public double[][] sharesByYaw(double pitchDeg) {
-    double[][] strips = stripAreas(Math.toRadians(pitchDeg));
+    return shares(stripAreas(Math.toRadians(pitchDeg), false));
+  }
+
+  /** The same of the view's solid angle, where a flat picture stretches its edges. */
+  double[][] solidSharesByYaw(double pitchDeg) {
+    return shares(stripAreas(Math.toRadians(pitchDeg), true));
+  }
+
+  private static double[][] shares(double[][] strips) {
     double total = 0;
     for (double[] row : strips) {
       for (double area : row) {
@@ -56,9 +64,10 @@ public record Lens(double widthDeg, double heightDeg, double rollDeg) {
   /**
    * The picture's area in each row and degree of yaw. Along one meridian, with t = tan(latitude), a
    * ray's depth is linear in t, so each edge of the picture bounds t, and the area, the integral of
-   * 1 / depth^3, has a closed form. No ray is cast.
+   * 1 / depth^3, has a closed form. No ray is cast. The solid angle is the rise in
+   * sin(latitude).
    */
-  private double[][] stripAreas(double pitch) {
+  private double[][] stripAreas(double pitch, boolean solid) {
     double sin = Math.sin(pitch);
     double cos = Math.cos(pitch);
     double halfWidth = Math.tan(Math.toRadians(widthDeg / 2));
@@ -94,7 +103,9 @@ public record Lens(double widthDeg, double heightDeg, double rollDeg) {
       for (int row = 0; row < ROWS; row++) {
         double low = Math.max(span[0], rowTop[row + 1]);
         double high = Math.min(span[1], rowTop[row]);
-        if (low < high) {
+        if (low < high && solid) {
+          areas[row][deg] += high / Math.sqrt(1 + high * high) - low / Math.sqrt(1 + low * low);
+        } else if (low < high) {
           double near = ahead * cos + low * sin;
           double far = ahead * cos + high * sin;
           areas[row][deg] += (high - low) * (near + far) / (near * near * far * far);

@@ -19,7 +19,16 @@ public final class Viewport {
   }
 
   public Viewport(Lens lens) {
-    table = new ShareTable(1, lens::sharesByYaw);
+    this(new ShareTable(1, lens::sharesByYaw));
+  }
+
+  private Viewport(ShareTable table) {
+    this.table = table;
+  }
+
+  /** One in which every direction counts alike. */
+  public static Viewport bySolidAngle(Lens lens) {
+    return new Viewport(new ShareTable(1, lens::solidSharesByYaw));
   }
 
   /** Overwrites {@code out[0..72)} with each tile's share of the view. They add up to 1. */

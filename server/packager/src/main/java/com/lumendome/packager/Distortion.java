@@ -7,9 +7,9 @@ import java.util.function.IntUnaryOperator;
 import java.util.regex.Pattern;
 
 /** Has ffmpeg's {@code psnr} filter compare decoded tiles with their source. */
-final class Distortion {
+public final class Distortion {
   /** A flat tile can be exact, and no eye tells that from this. */
-  static final double MAX_PSNR_DB = 60;
+  public static final double MAX_PSNR_DB = 60;
 
   /** The log's mean squared errors have only two decimals, which is too few at the top level. */
   private static final Pattern LUMA_PSNR =
@@ -21,12 +21,12 @@ final class Distortion {
    * Filters that prepare either side. The same colour tags on both keep a newer ffmpeg from
    * converting one of them.
    */
-  static String prepare(int frameRate) {
+  public static String prepare(int frameRate) {
     return RawSecond.RENUMBER.formatted(frameRate) + ",setparams=range=tv:colorspace=bt709";
   }
 
   /** Each tile's luma PSNR, from a log with a line for each of its frames. */
-  static double[] psnrsDb(String log, int tiles, int frames, IntUnaryOperator tileOfLine)
+  public static double[] psnrsDb(String log, int tiles, int frames, IntUnaryOperator tileOfLine)
       throws IOException {
     double[] errors =
         LUMA_PSNR

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One run of ffmpeg or ffprobe. No shell is involved. Closing it ends the process. */
-final class Ffmpeg implements AutoCloseable {
+public final class Ffmpeg implements AutoCloseable {
   /** Every stream of a file must show its size or channels within this time. */
   static final int PROBED_SECONDS = 30;
 
@@ -57,7 +57,7 @@ final class Ffmpeg implements AutoCloseable {
   private @Nullable String systemError;
 
   /** The arguments of one run. */
-  static final class Command {
+  public static final class Command {
     private final List<String> words = new ArrayList<>();
 
     private Command(String program) {
@@ -67,7 +67,7 @@ final class Ffmpeg implements AutoCloseable {
 
     /** Adds options that are separated by spaces, so they may hold no user's text. */
     @SuppressWarnings("AnnotateFormatMethod") // The annotation is not among the dependencies.
-    Command options(String format, Object... values) {
+    public Command options(String format, Object... values) {
       return add(String.format(Locale.ROOT, format, values).split(" ", -1));
     }
 
@@ -97,7 +97,7 @@ final class Ffmpeg implements AutoCloseable {
     }
 
     /** For work on our own files, where any error means that the result is not whole. */
-    void run(Path folder) throws IOException {
+    public void run(Path folder) throws IOException {
       try (Ffmpeg run = start(folder)) {
         run.output().transferTo(OutputStream.nullOutputStream());
         run.finishCleanly();

@@ -86,18 +86,21 @@ final class SourceDecoder implements AutoCloseable {
    */
   static SourceDecoder from(int second, SourceVideo video, int width, Path work)
       throws IOException {
-    String rate =
-        "%s%s,fps=%s:start_time=%s"
-            .formatted(video.retiming(), onGrid(video), video.frameRate(), second);
     Ffmpeg.Command ffmpeg = Ffmpeg.ffmpeg();
     int seek = video.indexed() ? lastFirmSecond(video, second - 1) : 0;
     if (seek > 0) {
       // The offset gives the frames the times that they have without a seek.
       ffmpeg.options("-noaccurate_seek -ss %1$d -itsoffset %1$d", seek);
     }
-    Ffmpeg.Command command = decode(ffmpeg, video, width, rate, "");
+    Ffmpeg.Command command = decode(ffmpeg, video, width, timing(video, second), "");
     video.sound().ifPresent(sound -> sound.streams().forEach(it -> video.keepInStep(command, it)));
     return new SourceDecoder(video, width, work, video.times().pictureSeconds(), second, command);
+  }
+
+  /** The filters that give the show's frames from a second on. */
+  static String timing(SourceVideo video, int fromSecond) {
+    return "%s%s,fps=%s:start_time=%s"
+        .formatted(video.retiming(), onGrid(video), video.frameRate(), fromSecond);
   }
 
   /** At most one second, from about that time. Empty if there is none, or it cannot be decoded. */

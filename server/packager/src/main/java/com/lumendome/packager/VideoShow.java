@@ -22,10 +22,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
@@ -254,13 +256,25 @@ public final class VideoShow implements ShowMaker {
               return new SegmentSizes(
                   index.digest(), IntStream.range(0, LEVELS).mapToObj(index::packBytes).toList());
             });
+    return Catalog.of(
+        title,
+        format(sizes.stream().map(SegmentSizes::packBytes).toList()),
+        sizes.stream().map(SegmentSizes::digest).toList());
+  }
+
+  /** Of a show whose packs have these sizes, by segment and level. */
+  public VideoFormat format(List<List<Integer>> packBytes) {
+    IntFunction<IntSummaryStatistics> ofLevel =
+        level -> packBytes.stream().mapToInt(packs -> packs.get(level)).summaryStatistics();
     List<Integer> means =
         IntStream.range(0, LEVELS)
-            .mapToObj(level -> kilobytes(packBytes(sizes, level).average().orElseThrow()))
+            .mapToObj(level -> kilobytes(ofLevel.apply(level).getAverage()))
             .toList();
-    int peak = kilobytes(packBytes(sizes, BASE_LEVEL).max().orElseThrow());
-    return Catalog.of(
-        title, format(means, peak), sizes.stream().map(SegmentSizes::digest).toList());
+    return format(means, kilobytes(ofLevel.apply(BASE_LEVEL).getMax()));
+  }
+
+  public FilmFrames frames() {
+    return new FilmFrames(video, ladder);
   }
 
   private VideoFormat format(List<Integer> meanKilobytes, int peakBaseKilobytes) {
@@ -272,10 +286,6 @@ public final class VideoShow implements ShowMaker {
         peakBaseKilobytes,
         codec,
         video.picture().eyes());
-  }
-
-  private static IntStream packBytes(List<SegmentSizes> sizes, int level) {
-    return sizes.stream().mapToInt(segment -> segment.packBytes().get(level));
   }
 
   private static int kilobytes(double bytes) {

@@ -7,6 +7,11 @@ import com.lumendome.lab.compare.ComparisonFiles;
 import com.lumendome.lab.compare.Sweep;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.media.BadInputException;
+import com.lumendome.lab.compare.Pictures;
+import com.lumendome.lab.compare.UntiledRival;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.Assets;
+import com.lumendome.lab.sim.SimulationSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,14 +51,14 @@ final class CompareCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "NAME",
       description =
-          "The first is the one to match. PREDICTOR+ALLOCATOR mixes two. Default: lumen, then all others.")
+          "The first is the one to match. PREDICTOR+ALLOCATOR mixes two, and 'untiled' is one plain stream of a film. Default: lumen, then all others.")
   @Nullable List<String> names;
 
   @Option(
       names = "--link-scales",
       split = ",",
       paramLabel = "F",
-      description = "Default: 1, then 1.5, 2 and 3 until a policy matches the first.")
+      description = "Default: 1, then 1.5, 2 and 3 until a policy matches the first; against 'untiled', also 0.5 and 0.7.")
   @Nullable List<Double> linkScales;
 
   @Option(
@@ -64,24 +69,41 @@ final class CompareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    List<Policy> policies = policyOptions.named(names != null ? names : allNames());
-    Sweep sweep =
-        new Sweep(
-            variations.read(scenarioFile),
-            policies,
-            linkScales == null ? Sweep.Links.USUAL : Sweep.Links.exactly(linkScales),
-            threads);
+    List<Policy> policies =
+        policyOptions.named(
+            (names != null ? names : allNames())
+                .stream().filter(name -> !name.equals(UntiledRival.NAME)).toList());
+    List<Scenario> seeds = variations.read(scenarioFile);
+    if (linkScales != null) {
+      linkScales.forEach(SimulationSettings::checkLinkScale);
+    }
     try {
       Files.createDirectories(out);
     } catch (IOException e) {
       throw new BadInputException(out + ": not a folder that can be written", e);
     }
+    Assets assets = new Assets();
+    boolean untiled =
+        names != null
+            ? names.contains(UntiledRival.NAME)
+            : UntiledRival.obstacle(seeds.getFirst(), assets).isEmpty();
+    Pictures pictures = Pictures.of(seeds, assets, untiled);
+    Sweep.Links usual = untiled ? Sweep.Links.AGAINST_UNTILED : Sweep.Links.USUAL;
+    Sweep.Links links = linkScales == null ? usual : Sweep.Links.exactly(linkScales);
+    Sweep sweep = new Sweep(seeds, policies, links, threads, pictures);
     Comparison comparison;
     try (Progress progress = new Progress("Comparing")) {
       comparison = sweep.run(seconds -> progress.show(seconds, sweep.seconds()));
     }
     spec.commandLine().getOut().println(comparison.text());
     Path page = ComparisonFiles.write(comparison, out).toAbsolutePath().normalize();
+    if (pictures.tables().size() == 1) {
+      pictures.tables().values().iterator().next().write(out.resolve("compare-tiles.csv"));
+    }
+    pictures
+        .untiled()
+        .ifPresent(
+            it -> spec.commandLine().getOut().println("The untiled stream: " + it.encoding().file()));
     spec.commandLine().getOut().println("The promises were not checked. Plots: " + page);
     return ExitStatus.OK;
   }

@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       "  viewers=2000 sites=1 shows=1 show_seconds=(the duration)",
       "  timing=aligned (or spread, scattered) join_over_s=2",
       "  site_viewers=400,1800 (each site's own, in place of viewers and sites)",
+      "  site_edges=3,1 (each site's machines; or one count for all)",
       "  site_cores=0,2 (each edge's own cores, 0 for none; or one count for all)",
       "  site_link_mbps=(one site is full; several have 10000)",
       "  largest_links_mbps=100000,40000 (of the largest sites) site_skew=0.7",
@@ -41,7 +42,7 @@ import picocli.CommandLine.Spec;
       "  wifi=false dropout_every_s=10 dropout_ms=100,600",
       "  heads=concert (or lively) fireworks=true history=30 mirror_history=false",
       "  firework_kinds=natural (or a list of natural, place, zenith, seam, back_to_back, split)",
-      "  video=FILE codec=h264 (or av1), for a real film",
+      "  video=FILE codec=h264 (or av1), for a real film; tiles=(its show or table, to simulate)",
       "  traces=FOLDER videos=measuring (or fitting, all), for recorded heads",
       "%nExample: lumen generate --out small viewers=200 timing=spread history=0"
     })
@@ -50,6 +51,7 @@ final class GenerateCommand implements Callable<Integer> {
       List.of(
           "site_viewers",
           "site_cores",
+          "site_edges",
           "loss_pct",
           "dropout_ms",
           "link_trace",
@@ -141,7 +143,7 @@ final class GenerateCommand implements Callable<Integer> {
   }
 
   private static String scalar(String key, String value) {
-    boolean isPath = List.of("traces", "link_trace", "video").contains(key);
+    boolean isPath = List.of("traces", "link_trace", "video", "tiles").contains(key);
     return quoted(isPath ? Path.of(value).toAbsolutePath().toString() : value);
   }
 

@@ -9,12 +9,12 @@ import org.jspecify.annotations.Nullable;
  * How often each whole number occurred. A fleet has thousands of these, each with few distinct
  * values, and an HdrHistogram that is precise enough for dB takes megabytes or is slow to merge.
  */
-final class Distribution {
+public final class Distribution {
   private static final long LATENCY_STEP_US = 100;
 
   private SortedMap<Long, Long> counts = new TreeMap<>();
 
-  void record(long value) {
+  public void record(long value) {
     counts.merge(value, 1L, Long::sum);
   }
 
@@ -23,11 +23,11 @@ final class Distribution {
     record(Math.ceilDiv(Math.max(0, latencyUs), LATENCY_STEP_US) * LATENCY_STEP_US);
   }
 
-  void add(Distribution other) {
+  public void add(Distribution other) {
     other.counts.forEach((value, count) -> counts.merge(value, count, Long::sum));
   }
 
-  long count() {
+  public long count() {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
@@ -44,7 +44,7 @@ final class Distribution {
   }
 
   /** The mean of the lowest values. The one on the boundary counts in part. */
-  double meanOfLowest(double share) {
+  public double meanOfLowest(double share) {
     double wanted = count() * share;
     double left = wanted;
     double sum = 0;

@@ -4,15 +4,22 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.node.config.YamlValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
-/** The video file that a scenario's show is made of, and the codec that it is published in. */
-public record Film(Path file, VideoCodec codec) {
-  /** Reads a block's {@code video} and {@code codec}. */
+/**
+ * The video file that a scenario's show is made of, and the codec that it is published in.
+ *
+ * @param tiles its published show's folder, or a table of its tiles, which a simulation plays in
+ *     place of encoding it
+ */
+public record Film(Path file, VideoCodec codec, Optional<Path> tiles) {
+  /** Reads a block's {@code video}, {@code codec} and {@code tiles}. */
   static Optional<Film> read(YamlValue block) {
-    Optional<YamlValue> codec = block.find("codec");
-    if (codec.isPresent() && block.find("video").isEmpty()) {
-      throw codec.get().error("'codec' goes only with 'video'");
+    for (String key : List.of("codec", "tiles")) {
+      if (block.find(key).isPresent() && block.find("video").isEmpty()) {
+        throw block.get(key).error("'" + key + "' goes only with 'video'");
+      }
     }
     return block
         .find("video")
@@ -20,7 +27,8 @@ public record Film(Path file, VideoCodec codec) {
             video ->
                 new Film(
                     file(video),
-                    codec.map(it -> it.choice(VideoCodec.class)).orElse(VideoCodec.H264)));
+                    block.find("codec").map(it -> it.choice(VideoCodec.class)).orElse(VideoCodec.H264),
+                    block.find("tiles").map(it -> it.path().toAbsolutePath())));
   }
 
   private static Path file(YamlValue value) {

@@ -104,6 +104,7 @@ record Recipe(
         "premiere",
         "video",
         "codec",
+        "tiles",
         "timing",
         "join_over_s",
         "site_link_mbps",

@@ -81,10 +81,15 @@ public final class ScenarioFiles {
     Film video = show.video();
     return video == null
         ? "seed: " + show.seed()
-        : "video: '%s', codec: %s"
+        : "video: %s, codec: %s%s"
             .formatted(
-                video.file().toString().replace("'", "''"),
-                video.codec().name().toLowerCase(Locale.ROOT));
+                quoted(video.file()),
+                video.codec().name().toLowerCase(Locale.ROOT),
+                video.tiles().map(tiles -> ", tiles: " + quoted(tiles)).orElse(""));
+  }
+
+  private static String quoted(Path path) {
+    return "'" + path.toString().replace("'", "''") + "'";
   }
 
   private static String place(SitePlace place) {

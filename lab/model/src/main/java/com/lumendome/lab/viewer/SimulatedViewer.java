@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedViewer {
   private static final SecureRandom IDS = new SecureRandom();
 
+  /** How often a viewer is scored. */
+  public static final int FRAMES_PER_SECOND = Scorer.FRAMES_PER_SECOND;
+
   public static final long NEVER = Long.MAX_VALUE;
 
   /** A link that is this far behind takes no more, as when a router's queue is full. */
@@ -86,6 +89,7 @@ public final class SimulatedViewer {
   private long playheadLeadUs;
   private Lens lens = Lens.STANDARD;
 
+  private FrameListener frames = FrameListener.NONE;
   private Phase phase = Phase.WAITING;
   private boolean takesLulls;
   private boolean paused;
@@ -171,6 +175,10 @@ public final class SimulatedViewer {
   /** From now on it plays the frames of each {@link Lull} together, with the same outcome. */
   public void takeLulls() {
     takesLulls = true;
+  }
+
+  public void showFramesTo(FrameListener listener) {
+    frames = listener;
   }
 
   /** When {@link #advance} is next needed. A message from a socket may bring that forward. */
@@ -350,10 +358,10 @@ public final class SimulatedViewer {
     if (frame >= 0 && !paused) {
       Frame held = player.frame(nowUs);
       boolean turning = pose.isAtLeastFrom(trace.poseAt(positionUs - TURN_SPAN_US), TURN_DEG);
+      Frame shown = held == null || decoders == null ? held : decoders.shown(held, nowUs);
       witness.displayed(
-          held == null || decoders == null ? held : decoders.shown(held, nowUs),
-          new PlayerObserver.Gaze(pose, Headset.viewport(lens), turning),
-          nowUs);
+          shown, new PlayerObserver.Gaze(pose, Headset.viewport(lens), turning), nowUs);
+      frames.shown(shown, pose, lens);
     }
   }
 

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.files.Folders;
 import com.lumendome.origin.Publisher;
@@ -37,7 +38,7 @@ import java.util.stream.Stream;
  * published by one of them, and is not evicted while one of them has it open.
  *
  * <pre>
- * KEY/ID/...   a show, or a bucket of them; KEY ends in its size in bytes, or a video's usual size
+ * KEY/ID/...   a show, a bucket of them, or measurements of a film; KEY ends in its size in bytes, or a video's usual size
  * KEY.lock     byte 0 is held shared while in use, byte 1 exclusively while publishing
  * </pre>
  */
@@ -51,7 +52,7 @@ public final class ShowCache implements Closeable {
   private final Map<SegmentPool, ShowFolder> pools = new HashMap<>();
   private final Map<Map.Entry<Scenario.Show, SegmentPool>, Path> pooled = new HashMap<>();
 
-  interface EntryWriter {
+  public interface EntryWriter {
     void write(Path draft) throws IOException;
   }
 
@@ -82,6 +83,9 @@ public final class ShowCache implements Closeable {
 
   /** The same as below, but made of the pool if the scenario needs that. */
   Path get(Scenario scenario, Scenario.Show show, Consumer<String> steps) throws IOException {
+    if (show.video() != null && show.video().tiles().isPresent()) {
+      throw new BadInputException("'tiles' is only for simulations; leave it out for a real run");
+    }
     return show.video() == null && SegmentPool.isNeededOnDisk(scenario)
         ? getPooled(show, SegmentPool.of(scenario, show), steps)
         : get(show, scenario.byteScaleOf(show), steps);
@@ -153,7 +157,7 @@ public final class ShowCache implements Closeable {
   }
 
   /** The folder of this key, which is written first if it is not cached. */
-  Path obtain(String key, EntryWriter writer) throws IOException {
+  public Path obtain(String key, EntryWriter writer) throws IOException {
     Path entry = folder.resolve(key);
     FileChannel locks = inUse.get(key);
     if (locks == null) {

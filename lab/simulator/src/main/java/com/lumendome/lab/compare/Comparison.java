@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param runs policy by policy, each with a link scale of 1 among its own; the first policy is the
  *     one that the others are measured against
  */
-public record Comparison(List<Measured> runs) {
+public record Comparison(List<Measured> runs, PictureComparison pictures) {
   /** A table with its caption. */
   record Section(String caption, Table table) {}
 
@@ -52,9 +52,9 @@ public record Comparison(List<Measured> runs) {
     return text.toString();
   }
 
-  /** Whether the policy has reached each of the first policy's figures, on some link. */
+  /** Whether the policy has reached each figure of the first policy and of any untiled stream. */
   boolean matches(String policy) {
-    return Stream.of(Measure.values())
+    return pictures.matches(policy) && Stream.of(Measure.values())
         .allMatch(
             measure -> {
               Double targetDb = targetDb(measure);
@@ -91,13 +91,17 @@ public record Comparison(List<Measured> runs) {
     String first = policies().getFirst();
     List<Section> sections = new ArrayList<>();
     sections.add(new Section("On the same link (modelled PSNR, dB)", equalLink()));
-    sections.add(
-        new Section(
-            "Against " + first + ": dB on the same link, and the link needed to match it", gaps()));
+    if (policies().size() > 1) {
+      sections.add(
+          new Section(
+              "Against " + first + ": dB on the same link, and the link needed to match it",
+              gaps()));
+    }
     if (seeds() > 1) {
       sections.add(
           new Section("The worst 5% over the seeds, and its gap to " + first + ", dB", spreads()));
     }
+    sections.addAll(pictures.sections());
     return sections;
   }
 

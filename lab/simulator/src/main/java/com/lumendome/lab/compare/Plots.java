@@ -34,6 +34,13 @@ final class Plots {
     for (String policy : comparison.policies()) {
       comparison.curve(policy, measure).forEach((scale, db) -> plot.point(policy, scale, db));
     }
+    if (measure != Measure.TURN) {
+      comparison
+          .pictures()
+          .untiled()
+          .map(rival -> rival.figures().get(PictureMeasure.valueOf(measure.name())))
+          .ifPresent(db -> plot.point(UntiledRival.NAME, 1, db));
+    }
     plot.markPoints();
     plot.logarithmic(
         comparison.reports().stream().map(Report::linkScale).distinct().sorted().toList());

@@ -2,7 +2,6 @@ package com.lumendome.lab.compare;
 
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Footprint;
 import com.lumendome.lab.sim.Simulation;
 import com.lumendome.lab.sim.Simulation.Measured;
@@ -39,21 +38,26 @@ public final class Sweep {
   public record Links(List<Double> scales, boolean untilMatched) {
     public static final Links USUAL = new Links(List.of(1.5, 2., 3.), true);
 
+    /** Tiles should need less than an untiled stream does. */
+    public static final Links AGAINST_UNTILED = new Links(List.of(0.5, 0.7, 1.5, 2., 3.), true);
+
     public static Links exactly(List<Double> scales) {
       return new Links(scales, false);
     }
   }
 
   /** One policy on one link, with a result to come for each seed. */
-  private record Cell(SimulationSettings settings, List<CompletableFuture<Measured>> runs) {
+  private record Cell(SimulationSettings settings, List<CompletableFuture<Result>> runs) {
     boolean played() {
       return runs.stream().allMatch(run -> run.isDone() && !run.isCompletedExceptionally());
     }
 
-    Stream<Measured> results() {
+    Stream<Result> results() {
       return runs.stream().map(CompletableFuture::join);
     }
   }
+
+  private record Result(Measured measured, PictureComparison.Run picture) {}
 
   private record Run(Cell cell, int seed) {}
 
@@ -61,7 +65,7 @@ public final class Sweep {
   private final boolean untilMatched;
   private final int threads;
   private final int atOnce;
-  private final Assets assets = new Assets();
+  private final Pictures pictures;
   private final AtomicLong playedS = new AtomicLong();
 
   /** Policy by policy, each from its narrowest link. */
@@ -71,11 +75,8 @@ public final class Sweep {
   private final List<Run> waiting = new ArrayList<>();
 
   /** Takes the same scenario with one seed or more. */
-  public Sweep(List<Scenario> seeds, List<Policy> policies, Links links, int threads) {
-    if (!seeds.stream().allMatch(Sweep::scoresSomebody)) {
-      throw new BadInputException(
-          "there is nothing to compare: no viewer with a link of 10 Mbps or more stays to watch");
-    }
+  public Sweep(List<Scenario> seeds, List<Policy> policies, Links links, int threads, Pictures pictures) {
+    this.pictures = pictures;
     this.seeds = seeds;
     untilMatched = links.untilMatched();
     SortedSet<Double> scales = new TreeSet<>(links.scales());
@@ -89,7 +90,7 @@ public final class Sweep {
         cells.add(
             new Cell(
                 new SimulationSettings(policy, scale, threads),
-                Stream.generate(CompletableFuture<Measured>::new).limit(seeds.size()).toList()));
+                Stream.generate(CompletableFuture<Result>::new).limit(seeds.size()).toList()));
       }
     }
     for (Cell cell : cells) {
@@ -115,7 +116,14 @@ public final class Sweep {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     // With many threads a cell may finish before it is known to be needless. It is left out too.
-    return new Comparison(cells.stream().filter(this::needed).flatMap(Cell::results).toList());
+    return comparison(cells.stream().filter(this::needed));
+  }
+
+  private Comparison comparison(Stream<Cell> played) {
+    List<Result> results = played.flatMap(Cell::results).toList();
+    return new Comparison(
+        results.stream().map(Result::measured).toList(),
+        new PictureComparison(results.stream().map(Result::picture).toList(), pictures.untiled()));
   }
 
   private void playOn(LongConsumer progress) {
@@ -153,8 +161,12 @@ public final class Sweep {
 
   private void play(Cell cell, int seed, LongConsumer progress) {
     AtomicLong leftS = new AtomicLong(secondsEach());
+    Scenario scenario = seeds.get(seed);
+    SimulationSettings settings = cell.settings();
+    PictureTally tally = new PictureTally();
     Simulation simulation =
-        new Simulation(seeds.get(seed), cell.settings(), assets)
+        new Simulation(scenario, settings, pictures.assets())
+            .showingFramesTo(viewer -> pictures.listener(scenario, viewer, tally))
             .reportingTo(
                 _ -> {
                   leftS.decrementAndGet();
@@ -163,7 +175,11 @@ public final class Sweep {
                 });
     try {
       requireNeeded(cell);
-      cell.runs().get(seed).complete(simulation.measureEachViewer());
+      Measured measured = simulation.measureEachViewer();
+      PictureComparison.Run picture =
+          new PictureComparison.Run(
+              settings.policy().name(), settings.linkScale(), scenario.seed(), tally.figures());
+      cell.runs().get(seed).complete(new Result(measured, picture));
     } catch (CancellationException needless) {
       progress.accept(playedS.addAndGet(leftS.get()));
     }
@@ -177,13 +193,13 @@ public final class Sweep {
 
   /** False once the policy is known to match the first on a narrower link, in every measure. */
   private boolean needed(Cell cell) {
-    Cell target = cells.getFirst();
+    Cell target =
+        cells.stream().filter(it -> it.settings().linkScale() == 1).findFirst().orElseThrow();
     if (!untilMatched || cell.settings().linkScale() <= 1 || !target.played()) {
       return true;
     }
     Stream<Cell> known = Stream.concat(Stream.of(target), narrowerThan(cell).filter(Cell::played));
-    return !new Comparison(known.distinct().flatMap(Cell::results).toList())
-        .matches(cell.settings().policy().name());
+    return !comparison(known.distinct()).matches(cell.settings().policy().name());
   }
 
   private Stream<Cell> narrowerThan(Cell cell) {
@@ -194,6 +210,13 @@ public final class Sweep {
 
   private long secondsEach() {
     return seeds.getFirst().durationUs() / 1_000_000;
+  }
+
+  static void requireSomebodyToScore(List<Scenario> seeds) {
+    if (!seeds.stream().allMatch(Sweep::scoresSomebody)) {
+      throw new BadInputException(
+          "there is nothing to compare: no viewer with a link of 10 Mbps or more stays to watch");
+    }
   }
 
   private static boolean scoresSomebody(Scenario scenario) {

@@ -5,6 +5,12 @@ import com.lumendome.lab.run.SegmentPool;
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Trace;
+import com.lumendome.lab.film.EncodedFilm;
+import com.lumendome.media.SegmentIndex;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.function.IntFunction;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -17,6 +23,7 @@ public final class Assets {
 
   private final Map<SegmentPool, PhantomShow> pools = new ConcurrentHashMap<>();
   private final Map<ShowKey, PhantomShow> shows = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<Film, Integer>, EncodedFilm> films = new HashMap<>();
   private final Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
 
   private record ShowKey(
@@ -35,17 +42,39 @@ public final class Assets {
     SegmentPool segments = pooled && show.video() == null ? SegmentPool.of(scenario, show) : null;
     ShowKey key =
         new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale, segments);
-    if (show.video() != null) {
-      // One at a time, because the threads of one process cannot share the show cache.
-      synchronized (this) {
-        return kept(shows, key, () -> new PhantomShow(show, byteScale));
-      }
+    Film video = show.video();
+    if (video != null) {
+      return kept(shows, key, () -> new PhantomShow(show, film(scenario, video)));
     }
     if (segments == null) {
       return kept(shows, key, () -> new PhantomShow(show, byteScale));
     }
     PhantomShow pool = kept(pools, segments, () -> new PhantomShow(segments));
     return kept(shows, key, () -> new PhantomShow(show, segments, pool));
+  }
+
+  /** The origin's index of each segment. */
+  public IntFunction<SegmentIndex> indexes(Scenario scenario, Scenario.Show show) {
+    return show(scenario, show)::index;
+  }
+
+  /** One at a time, because the threads of one process cannot share the show cache. */
+  public synchronized EncodedFilm film(Scenario scenario, Film film) {
+    int seconds =
+        scenario.shows().stream()
+            .filter(show -> film.equals(show.video()))
+            .mapToInt(Scenario.Show::seconds)
+            .max()
+            .orElseThrow();
+    return films.computeIfAbsent(
+        Map.entry(film, seconds),
+        _ -> {
+          try {
+            return new EncodedFilm(film, seconds, System.err::println);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   private static <K> PhantomShow kept(Map<K, PhantomShow> all, K key, Supplier<PhantomShow> maker) {
@@ -58,7 +87,7 @@ public final class Assets {
     return all.computeIfAbsent(key, _ -> made);
   }
 
-  Trace trace(TraceSource source) {
+  public Trace trace(TraceSource source) {
     return traces.computeIfAbsent(source, TraceSource::load);
   }
 }

@@ -5,23 +5,21 @@ import com.lumendome.edge.cache.machine.port.ModelDisk;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.run.SegmentPool;
-import com.lumendome.lab.run.ShowCache;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.EachSegment;
-import com.lumendome.origin.ShowFolder;
 import com.lumendome.origin.Synthesizer;
 import com.lumendome.origin.SyntheticShow;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
+import com.lumendome.lab.film.EncodedFilm;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -30,8 +28,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A show with the real sizes, PSNRs and hash trees, but no bytes. A synthetic one has made-up tile
- * digests. Any thread may use it.
+ * A show with the real sizes, PSNRs and hash trees, but no bytes. Its tiles' digests are made
+ * up. Any thread may use it.
  */
 final class PhantomShow {
   private final IntFunction<SegmentIndex> source;
@@ -46,21 +44,19 @@ final class PhantomShow {
 
   PhantomShow(Scenario.Show show, double byteScale) {
     indexes = new AtomicReferenceArray<>(show.seconds());
-    if (show.video() == null) {
-      source =
-          synthetic(
-              new Synthesizer(show.seed(), show.seconds(), byteScale),
-              show.seed() << Integer.SIZE ^ show.id().hashCode());
-      catalog = catalogOf(show.id(), byteScale);
-    } else {
-      try (ShowCache cache = ShowCache.ofUser()) {
-        ShowFolder folder = new ShowFolder(cache.get(show, byteScale, System.err::println));
-        catalog = folder.readCatalog();
-        source = EachSegment.map(show.seconds(), _ -> {}, folder::readIndex)::get;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
+    source =
+        synthetic(
+            new Synthesizer(show.seed(), show.seconds(), byteScale),
+            show.seed() << Integer.SIZE ^ show.id().hashCode());
+    catalog = Catalog.of(show.id(), byteScale, indexDigests());
+    id = catalog.manifest().id();
+  }
+
+  /** A show that repeats a film. */
+  PhantomShow(Scenario.Show show, EncodedFilm film) {
+    indexes = new AtomicReferenceArray<>(show.seconds());
+    source = segment -> film.table().index(segment, show.id().hashCode());
+    catalog = Catalog.of(show.id(), film.format(), indexDigests());
     id = catalog.manifest().id();
   }
 
@@ -68,7 +64,7 @@ final class PhantomShow {
     SyntheticShow pool = segments.maker();
     indexes = new AtomicReferenceArray<>(pool.seconds());
     source = synthetic(pool.synthesizer(), 0);
-    catalog = catalogOf(pool.title(), segments.byteScale());
+    catalog = Catalog.of(pool.title(), segments.byteScale(), indexDigests());
     id = catalog.manifest().id();
   }
 
@@ -81,11 +77,8 @@ final class PhantomShow {
     id = catalog.manifest().id();
   }
 
-  private Catalog catalogOf(String title, double byteScale) {
-    return Catalog.of(
-        title,
-        byteScale,
-        IntStream.range(0, segments()).parallel().mapToObj(i -> source.apply(i).digest()).toList());
+  private List<Digest> indexDigests() {
+    return IntStream.range(0, segments()).parallel().mapToObj(i -> source.apply(i).digest()).toList();
   }
 
   Digest id() {

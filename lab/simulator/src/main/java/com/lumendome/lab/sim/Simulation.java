@@ -22,6 +22,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import com.lumendome.lab.viewer.FrameListener;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +42,7 @@ public final class Simulation {
   private final SimulationSettings settings;
   private final Assets assets;
   private IntConsumer progress = _ -> {};
+  private Function<Scenario.Viewer, FrameListener> frameListeners = _ -> FrameListener.NONE;
 
   /**
    * A report, and the verdict that is part of it.
@@ -75,6 +78,12 @@ public final class Simulation {
   /** Tells the listener each whole second of the scenario that has been played. */
   public Simulation reportingTo(IntConsumer seconds) {
     progress = seconds;
+    return this;
+  }
+
+  /** Asks for a listener for each viewer, on the thread that runs the simulation. */
+  public Simulation showingFramesTo(Function<Scenario.Viewer, FrameListener> listeners) {
+    frameListeners = listeners;
     return this;
   }
 
@@ -212,7 +221,12 @@ public final class Simulation {
       String id = viewers.get(i).id();
       int player = players.merge(id, 1, Integer::sum);
       Audience audience = audiences.get((int) ((long) i * audiences.size() / viewers.size()));
-      audience.invite(viewers.get(i), player == 1 ? id : id + "-player" + player, Cheat.NONE);
+      FrameListener frames = frameListeners.apply(viewers.get(i));
+      audience.invite(
+          viewers.get(i),
+          player == 1 ? id : id + "-player" + player,
+          Cheat.NONE,
+          viewer -> viewer.showFramesTo(frames));
     }
     return audiences;
   }

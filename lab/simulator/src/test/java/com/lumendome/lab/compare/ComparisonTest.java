@@ -12,6 +12,8 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Story;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
+import com.lumendome.lab.sim.Assets;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +104,11 @@ class ComparisonTest {
   }
 
   private static Comparison compare(Scenario scenario, Links links, int threads) {
-    return new Sweep(List.of(scenario), POLICIES, links, threads).run(_ -> {});
+    try {
+      Pictures pictures = Pictures.of(List.of(scenario), new Assets(), false);
+      return new Sweep(List.of(scenario), POLICIES, links, threads, pictures).run(_ -> {});
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
