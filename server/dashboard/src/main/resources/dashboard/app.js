@@ -70,6 +70,8 @@ async function refresh() {
   const { fleet, status } = await fetchFleet();
   if (request !== latestRequest) return;
   if (status === 401) return askForKey(true);
+  const wanted = new URLSearchParams(location.search).get('site');
+  if (status === 404 && wanted) return select('', `There is no site ${wanted}. This is the busiest one.`);
   timer = setTimeout(refresh, Math.max(PERIOD_MS, (1000 * (fleet?.sites.length ?? 0)) / MOST_SITES_A_SECOND));
   byId('refused').hidden = true;
   byId('offline').hidden = Boolean(fleet) || byId('page').hidden;
@@ -93,9 +95,15 @@ byId('sign-out').addEventListener('click', () => {
   location.reload(); // No figure stays in the page.
 });
 
-onSelect(site => {
+/** With no site, the server chooses. */
+function select(site, notice) {
+  byId('no-site').textContent = notice;
   setQuery({ site });
   refresh();
+}
+
+onSelect(site => {
+  select(site, '');
   // Where the panels are stacked, the site's is off the screen.
   if (byId('to-fleet').checkVisibility()) byId('site').scrollIntoView();
 });

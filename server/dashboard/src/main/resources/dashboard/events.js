@@ -35,7 +35,7 @@ export function showEvents({ events, steering_news: news, now_ms: nowMs }) {
     ...events.map(event => ({ atMs: event.at_ms, node: event.node, ...describe(event) })),
     ...news.map(({ at_ms: atMs, site, text, failure }) => ({ atMs, node: site, text, tone: failure ? 'failing' : 'sending' })),
   ];
-  const isOfCrowd = ({ tone }) => tone === 'turning' || tone === 'sending';
+  const isOfCrowd = ({ tone }) => ['turning', 'sending', 'failing'].includes(tone);
   showLines(byId('node-events'), lines.filter(line => !isOfCrowd(line)));
   showLines(byId('crowd-events'), lines.filter(isOfCrowd));
 }

@@ -2,9 +2,9 @@
 
 import { count, seconds } from './format.js';
 
-/** Stalls count as they begin, so one that has lasted all the minute shows only as time. */
+/** Stalls count as they begin, so of one that began before the minute there is only its time, and it may be over. */
 export function stallCount({ stalls, mostStalls, mostStalledS }) {
-  if (mostStalls === 0 && mostStalledS > 0) return 'ongoing';
+  if (mostStalls === 0 && mostStalledS > 0) return '≥1';
   return mostStalls > stalls ? `${count(stalls)}–${count(mostStalls)}` : count(stalls);
 }
 

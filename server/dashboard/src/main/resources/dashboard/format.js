@@ -38,7 +38,7 @@ export const offeredRate = ({ health, now }) => now && (health === 'up' ? now.li
 export const HEALTHS = { silent: 'silent', unready: 'not ready', draining: 'draining', locked: 'locked' };
 
 /** What is worth saying about a site, the most urgent first: each a colour's name, a label and a sentence. */
-export function notices({ health, place, note, warnings, stalls, last_minute: minute, takeover, turn_deg: turnDeg, rise_deg: riseDeg }) {
+export function notices({ health, place, note, warnings, stalls, last_minute: minute, takeovers, turn_deg: turnDeg, rise_deg: riseDeg }) {
   const what = place.machines > 1 ? `machine of ${place.site}` : 'site';
   if (health === 'unasked') return [{ tone: health, label: 'asking', sentence: `The dashboard has yet to hear this ${what}` }];
   const stalledS = minute.stalled_seconds + minute.uncertain_stalled_seconds;
@@ -54,11 +54,11 @@ export function notices({ health, place, note, warnings, stalls, last_minute: mi
       label: 'turning',
       sentence: `The crowd turned ${ways.join(' and ')}`,
     },
-    takeover && {
+    ...takeovers.map(({ from, viewers }) => ({
       tone: 'takeover',
-      label: `+${count(takeover.viewers)}`,
-      sentence: `It has taken in ${count(takeover.viewers)} more ${takeover.viewers === 1 ? 'viewer' : 'viewers'} since ${takeover.from} went silent`,
-    },
+      label: `+${count(takeovers.reduce((sum, it) => sum + it.viewers, 0))}`,
+      sentence: `It has taken in ${count(viewers)} more ${viewers === 1 ? 'viewer' : 'viewers'} since ${from} went silent`,
+    })),
     ...warnings.map(text => ({ tone: 'warning', label: 'warns', sentence: `Warning: ${text}` })),
     stalls && {
       tone: 'warning',
@@ -70,7 +70,7 @@ export function notices({ health, place, note, warnings, stalls, last_minute: mi
 
 export const allNotices = site => [...notices(site), ...steeringNotices(site)];
 
-/** One for each label, since a site may have several warnings. */
+/** One for each label, since a site may have several warnings or takeovers. */
 export const badges = site => allNotices(site).filter((it, i, all) => all.findIndex(other => other.label === it.label) === i);
 
 /** The first, which gives the site its colour. */

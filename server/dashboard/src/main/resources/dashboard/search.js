@@ -22,7 +22,8 @@ export function searchRegion(region) {
   box.dispatchEvent(new Event('input'));
 }
 
-const names = ({ id, place }) => `${id} ${place.site} ${place.region}`.toLowerCase();
+/** A region that nobody has named is called "around" a site, whose name must find only that site. */
+const names = ({ id, place }) => `${id} ${place.site} ${place.region.replace(/^around .*/, '')}`.toLowerCase();
 
 const stateWords = site => [site.health, ...allNotices(site).flatMap(({ label, tone }) => [label, ALSO_CALLED[tone]])].join(' ').split(' ');
 

@@ -40,7 +40,7 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   const { tone } = state(site);
   byId('site').dataset.tone = tone;
   showBadges(field(byId('site'), 'state'), tone === 'up' ? [{ tone, label: 'up' }] : badges(site));
-  fill(byId('site'), { id, neighbors: surroundings(selected), fill: fillSentence(site) });
+  fill(byId('site'), { id, neighbors: surroundings(selected, sites), fill: fillSentence(site) });
   // Warnings may stand for long, so they go above the map and do not cover it.
   const isWarning = notice => notice.tone === 'warning';
   showSentences(byId('banners'), notices(site).filter(notice => !isWarning(notice)));
@@ -54,11 +54,12 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   showCharts(selected, site, nowMs);
 }
 
-function surroundings({ id, machines, neighbors }) {
+function surroundings({ id, machines, neighbors }, sites) {
+  const viewers = sites.filter(it => machines.ids.includes(it.id)).reduce((sum, { now }) => sum + (now?.viewers ?? 0), 0);
   const siblings = machines.ids.filter(other => other !== id);
   const outside = neighbors.map(neighbor => neighbor.id).filter(other => !siblings.includes(other));
   const beside = outside.length ? `next to ${outside.join(', ')}` : 'no neighbors';
-  return siblings.length ? `shares the link of ${machines.site} with ${siblings.join(', ')}; ${beside}` : beside;
+  return siblings.length ? `shares the link of ${machines.site} with ${siblings.join(', ')}; ${count(viewers)} viewers in all; ${beside}` : beside;
 }
 
 /** Roughly how many viewers see a tile: a viewport reaches one tile past the gaze, each way. */

@@ -12,7 +12,7 @@ const FRESH_MS = 60_000;
 
 export const isFresh = (site, nowMs) => site.trouble_at_ms != null && nowMs - site.trouble_at_ms < FRESH_MS;
 
-const gravity = site => (site.trouble_at_ms != null && site.health === 'silent' ? 3 : site.takeover ? 2 : Number(site.trouble_at_ms != null));
+const gravity = site => (site.trouble_at_ms != null && site.health === 'silent' ? 3 : site.takeovers.length > 0 ? 2 : Number(site.trouble_at_ms != null));
 
 /** Fresh trouble first, then the graver, and then the later. */
 export const byUrgency = nowMs => (a, b) => {

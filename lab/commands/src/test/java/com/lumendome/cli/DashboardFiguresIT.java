@@ -1,5 +1,8 @@
 package com.lumendome.cli;
 
+import com.lumendome.edge.viewings.Audience;
+import java.util.Collections;
+import static com.lumendome.cli.ScriptedSites.viewings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +17,6 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -25,7 +27,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tools.jackson.databind.node.ObjectNode;
 
 /** That the page's figures and events are true and can be seen, in front of scripted sites. */
 @Timeout(120)
@@ -119,6 +120,60 @@ class DashboardFiguresIT {
   }
 
   @Test
+  void eachTakeoverHasItsOwnCount() throws IOException {
+    open(3, DashboardFiguresIT::twoMachinesInOslo);
+    browser.find("#mosaic [data-site=s3]").click();
+    sites.crash("s1");
+    sites.crash("s2");
+    sites.audiences.put("s3", () -> viewings(87, 300, 300));
+    browser.awaitText("#rows [data-site=s3] .badge", "^\\+113$");
+    browser.await(
+        () ->
+            assertThat(browser.texts("#banners p"))
+                .containsExactly(
+                    "It has taken in 13 more viewers since s1 went silent",
+                    "It has taken in 100 more viewers since s2 went silent"));
+  }
+
+  @Test
+  void anAddressThatNamesASiteShowsOneOfItsMachinesAndAWrongOneSaysSo() throws IOException {
+    open(3, DashboardFiguresIT::twoMachinesInOslo);
+    sites.viewers.put("s3", 900);
+    browser.awaitText("#site h2", "s3");
+
+    browser.driver.executeScript("location.search = '?site=oslo'");
+    browser.awaitText("#site [data-field=neighbors]", "oslo with s2; 200 viewers in all");
+    assertThat(browser.texts("#site h2")).containsExactly("s1");
+
+    browser.driver.executeScript("location.search = '?site=<b>olso'");
+    browser.awaitText("#no-site", "There is no site <b>olso");
+    browser.awaitText("#site h2", "s3");
+  }
+
+  @Test
+  void movesThatFailDoNotBuryACrash() throws IOException {
+    open(10, text -> text);
+    sites.crash("s1");
+    browser.awaitText("#events li", "s1went silent");
+    Dealings failing = new Dealings("s1", 0, 1, 0, 1, 0, "unreached", "it does not answer");
+    sites.cluster.sites().forEach(site -> sites.partners.put(site.id(), List.of(failing)));
+    browser.await(() -> assertThat(browser.texts("#events li")).hasSize(10));
+    assertThat(inSight("#events li")).anyMatch(line -> line.contains("s1went silent"));
+  }
+
+  @Test
+  void aMachinesMapCanBeReadOnALaptopWhateverItWarnsOf() throws IOException {
+    open(3, DashboardFiguresIT::twoMachinesInOslo);
+    browser.resize(1280, 800);
+    browser.find("#mosaic [data-site=s1]").click();
+    sites.crash("s2");
+    sites.warnings.put("s1", Collections.nCopies(8, "its sibling does not answer. ".repeat(5)));
+    browser.awaitText("#steering p", "its sibling");
+    browser.screenshot("warnings-on-a-laptop");
+    assertThat(browser.number("map.clientHeight")).isGreaterThanOrEqualTo(180);
+  }
+
+  @Test
   void oneDeadMachineIsNoSilentSite() throws IOException {
     open(3, DashboardFiguresIT::twoMachinesInOslo);
     browser.find("#mosaic [data-site=s2]").click();
@@ -162,10 +217,11 @@ class DashboardFiguresIT {
     open(2, text -> text);
     sites.crash("s1");
     browser.awaitText("#events li", "s1went silent, with 100 viewers");
-    sites.edits.put(
-        "s2", detail -> detail.put("viewers", 200).putObject("experience").put("rescues", 218));
+    sites.edits.put("s2", detail -> detail.put("viewers", 218));
+    sites.audiences.put("s2", () -> viewings(0, 218, 218));
     assertThat(browser.find("#rows .badge[data-tone=takeover]").getText()).isEqualTo("+100");
     sites.edits.put("s1", detail -> detail.put("draining", true).put("viewers", 0));
+    sites.audiences.remove("s1");
     sites.start("s1");
     browser.awaitGone("#rows .badge[data-tone=takeover]");
   }
@@ -175,17 +231,13 @@ class DashboardFiguresIT {
     open(2, text -> text);
     browser.awaitText(VIEWERS, "^200$");
     Supplier<List<String>> totals = browser.watch(VIEWERS);
-    Consumer<ObjectNode> settled = _ -> {};
-    Consumer<ObjectNode> joining = detail -> detail.put("trying", 14);
-    Consumer<ObjectNode> atNeither = detail -> detail.put("viewers", 86);
-    Consumer<ObjectNode> atBoth = detail -> detail.put("viewers", 114);
-    Queue<Consumer<ObjectNode>> answers =
+    Audience.Snapshot settled = viewings(100, 200, 200);
+    Audience.Snapshot atNeither = viewings(100, 186, 200);
+    Audience.Snapshot atBoth = viewings(86, 200, 200);
+    Queue<Audience.Snapshot> answers =
         new ConcurrentLinkedQueue<>(
-            List.of(
-                settled, settled, joining, joining, settled, atNeither, settled, settled, atBoth,
-                settled, settled, settled));
-    sites.edits.put(
-        "s2", detail -> Objects.requireNonNullElse(answers.poll(), settled).accept(detail));
+            List.of(settled, atNeither, atNeither, settled, atBoth, atBoth, settled, settled));
+    sites.audiences.put("s2", () -> Objects.requireNonNullElse(answers.poll(), settled));
     browser.await(() -> assertThat(answers).isEmpty());
     assertThat(totals.get()).containsExactly("200");
   }
@@ -251,6 +303,7 @@ class DashboardFiguresIT {
     assertThat(search("sends")).containsExactly("s1");
     assertThat(search("has guests")).containsExactly("s2");
     assertThat(search("down")).containsExactly("s3");
+    assertThat(search("s1")).containsExactly("s1");
   }
 
   @ParameterizedTest
@@ -280,6 +333,10 @@ class DashboardFiguresIT {
         new ScriptedSites(
             folder, count, text -> edit.apply(text).replace("security: tls", "security: plain"));
     sites.viewers.replaceAll((_, _) -> 100);
+    for (int nth = 0; nth < count; nth++) {
+      Audience.Snapshot own = viewings(100 * nth, 100 * nth + 100, 100 * nth + 100);
+      sites.audiences.put(sites.cluster.sites().get(nth).id(), () -> own);
+    }
     dashboard = Dashboard.start(sites.clusterFile);
     browser.resize(1440, 900);
     browser.open(dashboard.link());

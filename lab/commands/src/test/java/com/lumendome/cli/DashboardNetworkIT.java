@@ -80,7 +80,8 @@ class DashboardNetworkIT {
         assertThat(browser.errors()).isEmpty();
 
         run.process().waitFor();
-        assertPlayersRecordedAtS2(lost, takenIn);
+        assertPlayersRecordedAtS2(lost);
+        assertThat(takenIn).as("taken in").isEqualTo(lost);
       }
     }
   }
@@ -108,11 +109,8 @@ class DashboardNetworkIT {
     return Collections.max(sums);
   }
 
-  /**
-   * The page's last word from s2 is of the 2 s before the cut, in which a player may move. One that
-   * is away from its home may go back just then, and so be taken in by nobody.
-   */
-  private void assertPlayersRecordedAtS2(int shown, int takenIn) throws IOException {
+  /** The page's last word from s2 is of the 2 s before the cut, in which a player may move. */
+  private void assertPlayersRecordedAtS2(int shown) throws IOException {
     Path record = folder.resolve("out/record");
     long cutUs =
         lines(record, "run.txt").stream()
@@ -141,18 +139,13 @@ class DashboardNetworkIT {
     }
     int throughout = 0;
     int atTimes = 0;
-    int visitors = 0;
     for (Map.Entry<String, Long> came : cameUs.entrySet()) {
       long untilUs = leftUs.getOrDefault(came.getKey(), Long.MAX_VALUE);
       throughout += came.getValue() < sinceUs && untilUs > cutUs ? 1 : 0;
-      if (came.getValue() < cutUs && untilUs > sinceUs) {
-        atTimes++;
-        visitors += homes.get(came.getKey().split(" ", -1)[0]).equals("s2") ? 0 : 1;
-      }
+      atTimes += came.getValue() < cutUs && untilUs > sinceUs ? 1 : 0;
     }
     assertThat(shown).as("the viewers of s2").isBetween(throughout, atTimes);
     assertThat(homes.values()).as("where players began").contains("s2");
-    assertThat(takenIn).as("taken in").isPositive().isBetween(shown - visitors, shown);
   }
 
   private static List<String[]> lines(Path record, String glob) throws IOException {

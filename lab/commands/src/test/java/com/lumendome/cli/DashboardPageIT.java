@@ -39,6 +39,7 @@ class DashboardPageIT {
     start(120, "s");
     sites.viewers.put("s77", 400);
     sites.viewers.put("s78", 1_800);
+    sites.audiences.put("s77", () -> ScriptedSites.viewings(0, 400, 400));
     browser.open(dashboard.link());
     browser.awaitText("#totals [data-field=sites]", "120 / 120");
     assertThat(browser.driver.getCurrentUrl()).doesNotContain("key");
@@ -52,6 +53,7 @@ class DashboardPageIT {
     sites.crash("s77");
     browser.awaitText("#events li", "s77went silent, with 400 viewers");
     sites.viewers.put("s78", 2_200);
+    sites.audiences.put("s78", () -> ScriptedSites.viewings(0, 2_200, 2_200));
     browser.awaitText(BANNER, "400 more viewers since s77 went silent");
     browser.await(
         () ->
@@ -85,8 +87,8 @@ class DashboardPageIT {
     browser.open(dashboard.link());
     browser.awaitText("#totals [data-field=sites]", "1 / 1");
     sites.stalledS = 240;
-    browser.awaitText("#totals [data-field=stalls]", "ongoing, 240");
-    browser.awaitText("#rows [data-field=stalls]", "ongoing");
+    browser.awaitText("#totals [data-field=stalls]", "≥1, 240");
+    browser.awaitText("#rows [data-field=stalls]", "≥1");
   }
 
   @Test

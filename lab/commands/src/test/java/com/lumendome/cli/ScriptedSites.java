@@ -1,5 +1,7 @@
 package com.lumendome.cli;
 
+import com.lumendome.edge.viewings.Audience;
+import java.util.function.Supplier;
 import com.lumendome.edge.steering.SteeringStatus;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.node.NodeStatus;
@@ -33,6 +35,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A cluster of servers that only answer for their status, with what a test tells them to. */
@@ -55,6 +58,9 @@ final class ScriptedSites implements AutoCloseable {
 
   /** Changes a site's figures, each time that it is asked. */
   final Map<String, Consumer<ObjectNode>> edits = new ConcurrentHashMap<>();
+
+  /** Which viewings a site has, each time that it is asked. Without one it gives only a count. */
+  final Map<String, Supplier<Audience.Snapshot>> audiences = new ConcurrentHashMap<>();
 
   /** Stalls of a second each that a lost site may have counted. */
   volatile int uncertainStalls;
@@ -89,6 +95,12 @@ final class ScriptedSites implements AutoCloseable {
       viewers.put(member.id(), 60 + 2_400 / (1 + servers.size() * 37 % 41));
       start(member);
     }
+  }
+
+  /** Those from the first number play, and those from the second have just moved away. */
+  static Audience.Snapshot viewings(int playing, int moved, int end) {
+    return new Audience.Snapshot(
+        LongStream.range(playing, moved).toArray(), LongStream.range(moved, end).toArray(), 0);
   }
 
   /** After a crash. */
@@ -136,6 +148,7 @@ final class ScriptedSites implements AutoCloseable {
     polls.incrementAndGet();
     ObjectNode detail = detail(id);
     edits.getOrDefault(id, _ -> {}).accept(detail);
+    status.putPOJO("audience", audiences.getOrDefault(id, () -> null).get());
     send(status.set("detail", detail), exchange);
   }
 

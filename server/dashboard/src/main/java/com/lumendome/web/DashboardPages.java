@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Answers the dashboard's requests. Files come from the jar, hold no data, and are public. */
@@ -77,7 +78,12 @@ final class DashboardPages implements HttpHandler {
         new QueryStringDecoder(exchange.getRequestURI())
             .parameters()
             .getOrDefault("site", List.of(""));
-    byte[] json = Json.write(watcher.fleet().view(site.getFirst()));
+    Optional<FleetView> view = watcher.fleet().view(site.getFirst());
+    if (view.isEmpty()) {
+      refuse(exchange, 404, "the cluster has no site or edge with that id");
+      return;
+    }
+    byte[] json = Json.write(view.get());
     send(exchange, 200, "application/json", choosesGzip(exchange) ? Gzip.pack(json) : json);
   }
 

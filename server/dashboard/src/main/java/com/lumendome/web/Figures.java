@@ -12,8 +12,6 @@ import tools.jackson.databind.JsonNode;
  *
  * @param viewers those that play here. One that is still trying may be at several sites
  * @param trying those that have yet to play
- * @param rescues how many viewers it has taken in from lost sites. For an edge of version 0.5.0,
- *     which does not say, its viewers stand in
  * @param linkRate its part of the link, over the same second as what is booked. An edge of version
  *     0.6.0 says only what it has now
  * @param clearingMs the longest clearing of the last second, if there was one with viewers
@@ -23,7 +21,6 @@ import tools.jackson.databind.JsonNode;
 record Figures(
     int viewers,
     int trying,
-    long rescues,
     ExperienceSums experience,
     SteeringFigures steering,
     int capacity,
@@ -51,7 +48,6 @@ record Figures(
     return new Figures(
         viewers,
         trying,
-        detail.path("experience").path("rescues").asLong(viewers),
         ExperienceSums.of(detail.path("experience")),
         SteeringFigures.of(detail.path("steering"), siblings),
         detail.required("capacity").intValue(),

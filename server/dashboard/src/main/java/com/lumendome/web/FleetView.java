@@ -34,7 +34,7 @@ record FleetView(
    * @param stalls whether its viewers stall for over 1% of their time
    * @param baseMisses over all of the site's restarts that the dashboard has seen
    * @param turnDeg as in {@link Sample}, and so is {@code riseDeg}
-   * @param takeover the viewers it has taken in since a neighbor went silent
+   * @param takeovers the viewers that it has taken in from each neighbor that went silent
    * @param away its viewers that are guests at other sites
    */
   record Site(
@@ -51,7 +51,7 @@ record FleetView(
       long baseMisses,
       int turnDeg,
       int riseDeg,
-      @Nullable Takeover takeover,
+      List<Takeover> takeovers,
       List<SteeringFigures.Viewers> away) {}
 
   /**

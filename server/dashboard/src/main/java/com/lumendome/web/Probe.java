@@ -29,6 +29,7 @@ final class Probe {
   /** A node and the dashboard each take up a new credential within a few seconds. */
   private static final int MOST_REFUSED = 10;
 
+  private static final String STATUS = NodeStatus.PATH + "?with=audience";
   private static final int MAX_STATUS_BYTES = 4 << 20;
 
   private final AtomicBoolean asking = new AtomicBoolean();
@@ -107,9 +108,10 @@ final class Probe {
   }
 
   private void fetch(Member node, List<String> siblings, OperatorClient client) {
-    try (InputStream body = client.open(node.id(), "GET", NodeStatus.PATH, new byte[0])) {
+    try (InputStream body = client.open(node.id(), "GET", STATUS, new byte[0])) {
       JsonNode status = Json.read(body.readNBytes(MAX_STATUS_BYTES), JsonNode.class);
-      answered(read(node, siblings, status).warning(warnings(status)));
+      Reading reading = read(node, siblings, status).warning(warnings(status));
+      answered(reading.with(ViewingIds.of(status.path("audience"), reading.viewers())));
     } catch (HttpError e) {
       if (e.status() == 401 || e.status() == 403) {
         refused(String.valueOf(e.getMessage()));

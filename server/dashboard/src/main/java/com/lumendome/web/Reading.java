@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param life for a node that answers
  * @param ageMs how long it has not answered, in whole polls
  * @param gone whether its machine says that nothing listens there
+ * @param viewings of a site that answers
  * @param warnings what it says the operator should mend, though it works
  */
 record Reading(
@@ -20,6 +21,7 @@ record Reading(
     @Nullable Life life,
     long ageMs,
     boolean gone,
+    ViewingIds viewings,
     List<String> warnings) {
 
   static final Reading PENDING = new Reading(Health.UNASKED, "not heard yet", null, null, 0);
@@ -38,11 +40,11 @@ record Reading(
       @Nullable Figures figures,
       @Nullable Life life,
       long ageMs) {
-    this(health, note, figures, life, ageMs, false, List.of());
+    this(health, note, figures, life, ageMs, false, ViewingIds.NONE, List.of());
   }
 
   static Reading gone(String note) {
-    return new Reading(Health.SILENT, note, null, null, 0, true, List.of());
+    return new Reading(Health.SILENT, note, null, null, 0, true, ViewingIds.NONE, List.of());
   }
 
   static Reading silent(String note) {
@@ -50,11 +52,15 @@ record Reading(
   }
 
   Reading aged(long byMs) {
-    return new Reading(health, note, figures, life, ageMs + byMs, gone, warnings);
+    return new Reading(health, note, figures, life, ageMs + byMs, gone, viewings, warnings);
   }
 
   Reading warning(List<String> texts) {
-    return new Reading(health, note, figures, life, ageMs, gone, texts);
+    return new Reading(health, note, figures, life, ageMs, gone, viewings, texts);
+  }
+
+  Reading with(ViewingIds present) {
+    return new Reading(health, note, figures, life, ageMs, gone, present, warnings);
   }
 
   int viewers() {

@@ -17,7 +17,6 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
   /** Absent while the site is silent. */
   record Point(
       int viewers,
-      long rescues,
       int capacity,
       double linkRate,
       double baseRate,
@@ -32,7 +31,6 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
     static Point of(Figures f, long baseMisses) {
       return new Point(
           f.viewers(),
-          f.rescues(),
           f.capacity(),
           f.linkRate(),
           f.baseRate(),

@@ -2,7 +2,6 @@ package com.lumendome.web;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** The last minute of one site. */
 final class SiteHistory {
@@ -36,10 +35,6 @@ final class SiteHistory {
     samples.removeIf(sample -> sample.atMs() < nowMs - SPAN_MS);
   }
 
-  long answeredMs() {
-    return answeredMs;
-  }
-
   List<Sample> samples() {
     return List.copyOf(samples);
   }
@@ -48,19 +43,6 @@ final class SiteHistory {
     return samples.isEmpty()
         ? Herd.Turn.NONE
         : new Herd.Turn(samples.getLast().turnDeg(), samples.getLast().riseDeg());
-  }
-
-  /** By the last answer up to that time, or else by the first. */
-  int viewersAt(long atMs) {
-    return answerAt(atMs).map(Sample.Point::viewers).orElse(0);
-  }
-
-  /** Likewise; empty if there has been no answer. */
-  Optional<Sample.Point> answerAt(long atMs) {
-    return samples.stream()
-        .filter(sample -> sample.point() != null)
-        .reduce((earlier, later) -> later.atMs() <= atMs ? later : earlier)
-        .map(Sample::point);
   }
 
   /** The last sample up to that time, or else the first. */

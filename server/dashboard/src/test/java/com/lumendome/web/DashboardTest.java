@@ -73,6 +73,8 @@ class DashboardTest {
     assertThat(get("/api/fleet", "wrong").statusCode()).isEqualTo(401);
     assertThat(get("/api/fleet", keys.operatorToken()).statusCode()).isEqualTo(200);
     assertThat(get("/api/fleet", linkKey()).statusCode()).isEqualTo(200);
+    assertThat(get("/api/fleet?site=mistyped", "wrong").statusCode()).isEqualTo(401);
+    assertThat(get("/api/fleet?site=mistyped", linkKey()).statusCode()).isEqualTo(404);
   }
 
   @Test

@@ -1,5 +1,8 @@
 package com.lumendome.web;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.config.ClusterFile;
@@ -40,18 +43,18 @@ class FleetStateTest {
     play(3_000, "s1", crowd(Map.of(STAGE, 100)));
     play(3_000, "s1", crowd(Map.of(STAGE - 12, 100)));
     play(3_000, "s1", crowd(Map.of(STAGE, 100)));
-    assertThat(fleet.view("").events()).isEmpty();
+    assertThat(view("").events()).isEmpty();
 
     play(500, "s1", crowd(Map.of(STAGE, 20, STAGE - 24, 80)));
     assertThat(site(0).riseDeg()).isEqualTo(48);
-    assertThat(fleet.view("").events()).map(Event::kind).containsExactly(Kind.FIREWORK);
+    assertThat(view("").events()).map(Event::kind).containsExactly(Kind.FIREWORK);
   }
 
   @Test
   void aDrainedNodeThatFreezesHasNotStopped() {
     play(500, "origin1", origin(Health.DRAINING, 7, 100));
     play(500, "origin1", Reading.silent("request timed out"));
-    assertThat(fleet.view("").events().getFirst().kind()).isEqualTo(Kind.CHANGED);
+    assertThat(view("").events().getFirst().kind()).isEqualTo(Kind.CHANGED);
   }
 
   @Test
@@ -69,122 +72,119 @@ class FleetStateTest {
     play(0, "s1", crowd(Map.of(STAGE + 1, 100)));
     play(0, "s2", crowd(Map.of(RIGHT_120, 9)));
     play(500, "s3", crowd(Map.of(STAGE, 100, RIGHT_120, 400)));
-    assertThat(fleet.view("").sites()).allMatch(site -> site.turnDeg() == 0);
+    assertThat(view("").sites()).allMatch(site -> site.turnDeg() == 0);
   }
 
   @Test
   void aFailoverCountsViewersWhoMovedBeforeTheSilenceWasNoticed() {
-    play(0, "s1", crowd(Map.of(STAGE, 400)));
-    play(0, "s3", crowd(Map.of(STAGE, 50)));
-    play(5_000, "s2", crowd(Map.of(STAGE, 1_800)));
-    play(0, "s3", crowd(Map.of(STAGE, 60)));
-    play(1_000, "s2", crowd(Map.of(STAGE, 2_200)));
+    play(0, "s1", having(0, 400));
+    play(0, "s3", having(5_000, 5_050));
+    play(5_000, "s2", having(400, 2_200));
+    play(0, "s3", having(5_000, 5_060));
+    play(1_000, "s2", having(0, 2_200));
     play(500, "s1", SILENT);
 
     assertThat(site(0).now()).isNull();
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 400));
-    assertThat(site(2).takeover()).isNull();
-    assertThat(fleet.view("s3").selected().neighbors().getLast().viewers())
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 400));
+    assertThat(site(2).takeovers()).isEmpty();
+    assertThat(view("s3").selected().neighbors().getLast().viewers())
         .endsWith(1_800, 2_200, 2_200, 2_200);
-    assertThat(fleet.view("").events())
+    assertThat(view("").events())
         .containsExactly(new Event(6_500, "s1", Kind.CHANGED, Health.SILENT, 400));
 
-    play(14_500, "s1", crowd(Map.of()));
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 400));
-    play(500, "s1", crowd(Map.of()));
-    assertThat(site(1).takeover()).isNull();
-    assertThat(fleet.view("").events().getFirst().health()).isEqualTo(Health.UP);
+    play(14_500, "s1", having(0, 0));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 400));
+    play(500, "s1", having(0, 0));
+    assertThat(site(1).takeovers()).isEmpty();
+    assertThat(view("").events().getFirst().health()).isEqualTo(Health.UP);
   }
 
   @Test
   void aFailoverCountsNeitherNewcomersNorLaterArrivals() {
-    play(0, "s1", rescuer(3, 0));
-    play(5_000, "s2", rescuer(10, 40));
+    play(0, "s1", having(0, 3));
+    play(5_000, "s2", having(3, 13));
     play(500, "s1", SILENT);
-    play(1_000, "s2", rescuer(18, 40));
-    assertThat(site(1).takeover()).isNull();
-    play(60_000, "s2", rescuer(15, 43));
-    play(1_000, "s2", rescuer(30, 50));
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 3));
+    play(1_000, "s2", having(3, 21));
+    assertThat(site(1).takeovers()).isEmpty();
+    play(60_000, "s2", having(0, 15));
+    play(1_000, "s2", having(0, 30));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 3));
   }
 
-  @Test
-  void aSiteBetweenTwoThatAreLostCountsTheViewersOfBothOnce() {
-    play(0, "s1", rescuer(3, 0));
-    play(0, "s3", rescuer(4, 0));
-    play(5_000, "s2", rescuer(10, 0));
+  @ParameterizedTest
+  @ValueSource(longs = {0, 5_000, 20_000})
+  void aSiteBetweenTwoThatAreLostHasACountForEach(long apartMs) {
+    play(0, "s1", having(0, 13));
+    play(0, "s3", having(23, 30));
+    play(5_000, "s2", having(13, 23));
     play(0, "s1", SILENT);
+    play(apartMs, "s2", having(0, 23));
     play(500, "s3", SILENT);
-    play(1_000, "s2", rescuer(16, 6));
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s3", 6));
+    play(1_000, "s2", having(0, 29));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 13), new Takeover("s3", 6));
   }
 
   @Test
   void viewersThatWentHomeAndAreDrainedAreNotTakenInTwice() {
-    play(0, "s1", rescuer(35, 0));
-    play(5_000, "s2", rescuer(35, 0));
+    play(0, "s1", having(0, 35));
+    play(5_000, "s2", having(35, 70));
     play(500, "s1", SILENT);
-    play(1_000, "s2", rescuer(55, 20));
-    play(1_000, "s1", rescuer(20, 0));
-    play(0, "s1", rescuer(0, 0));
-    play(1_000, "s2", rescuer(55, 40));
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 20));
+    play(1_000, "s2", having(15, 70));
+    play(0, "s2", having(35, 70));
+    play(1_000, "s1", having(0, 35));
+    play(0, "s1", having(0, 0));
+    play(1_000, "s2", having(0, 70));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 20));
+    assertThat(site(0).takeovers()).isEmpty();
   }
 
   @Test
-  void viewersThatWaitForLongDoNotStandInForThoseThatLeft() {
+  void viewersThatWaitDoNotStandInForThoseThatLeft() {
     cluster = ring(1);
-    play(2_000, "s1", rescuer(10, 0));
-    Reading waiting = edge(new int[72], 0, 15, 0, SteeringFigures.NONE, 1, 0);
-    play(3_000, "s1", waiting);
-    assertThat(fleet.view("").viewers()).isEqualTo(10);
-    play(1_000, "s1", waiting);
-    assertThat(fleet.view("").viewers()).isZero();
+    play(2_000, "s1", having(0, 10));
+    play(500, "s1", edge(new int[72], 0, 15, SteeringFigures.NONE, 1, 0));
+    assertThat(view("").viewers()).isZero();
   }
 
+  /** The first site's answer may be an old one, or it may not have heard the viewer leave. */
   @Test
-  void aViewerThatMovesBetweenTwoSitesAnswersCountsOnceWhileTheFirstAnswerStands() {
+  void aViewerThatMovesCountsOnceInEveryRoundHoweverLongTwoSitesHaveIt() {
     cluster = ring(2);
-    Reading beforeTheMove = rescuer(8, 0);
-    play(0, "s1", beforeTheMove);
-    play(6_000, "s2", rescuer(4, 0));
-    play(500, "s2", rescuer(5, 0));
-    play(500, "s1", beforeTheMove.aged(500));
-    assertThat(fleet.view("").viewers()).isEqualTo(12);
-  }
-
-  @Test
-  void aViewerCountsOnceUntilTheSiteThatItLeftUnheardDropsIt() {
-    cluster = ring(2);
-    play(0, "s1", rescuer(8, 0));
-    play(6_000, "s2", rescuer(4, 0));
-    play(4_000, "s2", rescuer(5, 0));
-    assertThat(fleet.view("").viewers()).isEqualTo(12);
-    play(500, "s1", rescuer(7, 0));
-    assertThat(fleet.view("").viewers()).isEqualTo(12);
-  }
-
-  @Test
-  void viewersThatComeBackCountAtOnceAndNewOnesWhenTheyHaveStayed() {
-    cluster = ring(1);
-    play(6_000, "s1", rescuer(12, 0));
-    play(2_000, "s1", rescuer(8, 0));
-    assertThat(fleet.view("").viewers()).isEqualTo(8);
-    play(500, "s1", rescuer(15, 0));
-    for (int round = 0; round < 10; round++) {
-      play(500, "s1", rescuer(15, 0));
-      assertThat(fleet.view("").viewers()).isEqualTo(12);
+    play(0, "s1", having(0, 8));
+    play(500, "s2", having(8, 12));
+    for (int round = 0; round < 30; round++) {
+      play(500, "s2", having(7, 12));
+      assertThat(view("").viewers()).isEqualTo(12);
     }
-    play(500, "s1", rescuer(15, 0));
-    assertThat(fleet.view("").viewers()).isEqualTo(15);
+    play(500, "s1", having(0, 7));
+    assertThat(view("").viewers()).isEqualTo(12);
+  }
+
+  @Test
+  void andAlsoWhileNeitherHasIt() {
+    cluster = ring(2);
+    play(0, "s2", having(8, 12));
+    play(500, "s1", having(0, 7).with(new ViewingIds(ids(0, 7), ids(7, 8), 0)));
+    assertThat(view("").viewers()).isEqualTo(12);
+  }
+
+  @Test
+  void viewersThatLeaveComeBackOrJoinCountAtOnce() {
+    cluster = ring(1);
+    for (int viewers : new int[] {12, 8, 15}) {
+      play(500, "s1", having(0, viewers));
+      assertThat(view("").viewers()).isEqualTo(viewers);
+    }
+    play(500, "s1", having(0, 17).with(new ViewingIds(ids(0, 15), ids(0, 0), 2)));
+    assertThat(view("").viewers()).isEqualTo(17);
   }
 
   @Test
   void aHostWhoseGuestsHaveYetToPlayIsNoSender() {
     var guests =
         new SteeringFigures(0, 2, List.of(new SteeringFigures.Viewers("s2", 2)), List.of());
-    play(500, "s1", edge(new int[72], 0, 2, 0, guests, 1, 0));
-    assertThat(fleet.view("").steeringNews()).isEmpty();
+    play(500, "s1", edge(new int[72], 0, 2, guests, 1, 0));
+    assertThat(view("").steeringNews()).isEmpty();
   }
 
   @Test
@@ -194,28 +194,28 @@ class FleetStateTest {
     play(500, "s1", last.aged(500));
     play(500, "s1", last.aged(1_000));
     play(500, "s1", SILENT);
-    assertThat(fleet.view("s1").selected().history()).map(Sample::viewers).endsWith(400, 0, 0, 0);
+    assertThat(view("s1").selected().history()).map(Sample::viewers).endsWith(400, 0, 0, 0);
   }
 
   @Test
   void aRestartBetweenTwoPollsIsAnEventAndAFailoverAndLosesNoMisses() {
-    play(0, "s2", crowd(Map.of(STAGE, 32)));
+    play(0, "s2", having(32, 64));
     play(0, "origin1", origin(Health.UP, 7, 100));
     play(0, "origin2", origin(Health.UP, 1, 100));
-    play(3_000, "s1", edge(Map.of(STAGE, 32), 5, 40));
-    play(0, "s2", crowd(Map.of(STAGE, 64)));
+    play(3_000, "s1", edge(Map.of(STAGE, 32), 5, 40).with(having(0, 32).viewings()));
+    play(0, "s2", having(0, 64));
     play(0, "origin1", origin(Health.UP, 8, 100));
     play(0, "origin2", origin(Health.UP, 1, 0));
     play(500, "s1", edge(Map.of(), 6, 2));
 
-    assertThat(fleet.view("").events())
+    assertThat(view("").events())
         .containsExactlyInAnyOrder(
             new Event(3_500, "origin1", Kind.RESTARTED, Health.UP, 0),
             new Event(3_500, "origin2", Kind.RESTARTED, Health.UP, 0),
             new Event(3_500, "s1", Kind.RESTARTED, Health.UP, 32));
-    assertThat(site(1).takeover()).isEqualTo(new Takeover("s1", 32));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 32));
     assertThat(site(0).baseMisses()).isEqualTo(42);
-    assertThat(fleet.view("s1").selected().history().getLast().point())
+    assertThat(view("s1").selected().history().getLast().point())
         .extracting(Sample.Point::baseMisses)
         .isEqualTo(42L);
     play(500, "s1", SILENT);
@@ -224,15 +224,15 @@ class FleetStateTest {
 
   @Test
   void aFrozenSitesViewersAreCountedOnce() {
-    Reading last = crowd(Map.of(STAGE, 35));
-    play(0, "s2", crowd(Map.of(STAGE, 29)));
+    Reading last = having(0, 35);
+    play(0, "s2", having(35, 64));
     play(2_000, "s1", last);
-    play(0, "s2", crowd(Map.of(STAGE, 50)));
+    play(0, "s2", having(14, 64));
     play(500, "s1", last.aged(500));
-    assertThat(fleet.view("").viewers()).isEqualTo(64);
-    play(0, "s2", crowd(Map.of(STAGE, 64)));
+    assertThat(view("").viewers()).isEqualTo(64);
+    play(0, "s2", having(0, 64));
     play(500, "s1", last.aged(1_000));
-    assertThat(fleet.view("").viewers()).isEqualTo(64);
+    assertThat(view("").viewers()).isEqualTo(64);
   }
 
   @Test
@@ -241,7 +241,7 @@ class FleetStateTest {
     play(500, "origin1", Reading.gone("cannot connect"));
     play(500, "origin1", origin(Health.UNREADY, 8, 0));
     play(500, "origin1", origin(Health.UP, 8, 1));
-    assertThat(fleet.view("").events().reversed())
+    assertThat(view("").events().reversed())
         .map(Event::kind)
         .containsExactly(Kind.FOUND, Kind.STOPPED, Kind.RESTARTED, Kind.CHANGED);
   }
@@ -252,19 +252,19 @@ class FleetStateTest {
     for (int i = 1; i <= 60; i++) {
       play(6_000, "s1", crowd(Map.of(STAGE, 100)));
       play(4_000, "s1", crowd(Map.of(RIGHT_120, 100)));
-      assertThat(fleet.view("").events().getFirst().kind()).isEqualTo(Kind.FIREWORK);
-      assertThat(fleet.view("").events()).hasSize(1 + Math.min(i, 20));
+      assertThat(view("").events().getFirst().kind()).isEqualTo(Kind.FIREWORK);
+      assertThat(view("").events()).hasSize(1 + Math.min(i, 20));
     }
-    assertThat(fleet.view("").events().getLast().node()).isEqualTo("origin1");
+    assertThat(view("").events().getLast().node()).isEqualTo("origin1");
   }
 
   @Test
   void aPageOpensOnTheBusiestSiteAndDoesNotFlitBetweenEquals() {
     play(0, "s1", crowd(Map.of(STAGE, 5)));
     play(500, "s2", crowd(Map.of(STAGE, 25)));
-    assertThat(fleet.view("").selected().id()).isEqualTo("s2");
+    assertThat(view("").selected().id()).isEqualTo("s2");
     play(500, "s1", crowd(Map.of(STAGE, 30)));
-    assertThat(fleet.view("").selected().id()).isEqualTo("s2");
+    assertThat(view("").selected().id()).isEqualTo("s2");
   }
 
   @Test
@@ -272,19 +272,20 @@ class FleetStateTest {
     for (int i = 0; i < 200; i++) {
       play(500, "s1", i % 2 == 0 ? crowd(Map.of()) : SILENT);
     }
-    assertThat(fleet.view("s1").selected().history()).hasSize(121);
-    assertThat(fleet.view("s1").events()).hasSize(50);
+    assertThat(view("s1").selected().history()).hasSize(121);
+    assertThat(view("s1").events()).hasSize(50);
   }
 
   @Test
   void sitesComeAndGoWithTheClusterFile() {
     play(3_000, "s1", crowd(Map.of(STAGE, 10)));
     play(500, "s1", SILENT);
-    assertThat(fleet.view("s4").selected().id()).isEqualTo("s4");
+    assertThat(view("s4").selected().id()).isEqualTo("s4");
     cluster = ring(2);
     play(500, "s1", SILENT);
-    assertThat(fleet.view("s4").sites()).hasSize(2);
-    assertThat(fleet.view("s4").selected().id()).isEqualTo("s1");
+    assertThat(fleet.view("s4")).isEmpty();
+    assertThat(view("").sites()).hasSize(2);
+    assertThat(view("").selected().id()).isEqualTo("s1");
   }
 
   private void play(long forMs, String site, Reading reading) {
@@ -295,8 +296,12 @@ class FleetStateTest {
     }
   }
 
+  private FleetView view(String id) {
+    return fleet.view(id).orElseThrow();
+  }
+
   private FleetView.Site site(int index) {
-    return fleet.view("").sites().get(index);
+    return view("").sites().get(index);
   }
 
   private static Reading origin(Health health, long pid, long uptimeS) {
@@ -311,18 +316,22 @@ class FleetStateTest {
     int[] gaze = new int[72];
     viewersByTile.forEach((tile, viewers) -> gaze[tile] = viewers);
     int viewers = viewersByTile.values().stream().mapToInt(n -> n).sum();
-    return edge(gaze, viewers, 0, viewers, SteeringFigures.NONE, pid, misses);
+    return edge(gaze, viewers, 0, SteeringFigures.NONE, pid, misses);
   }
 
-  private static Reading rescuer(int viewers, long rescues) {
-    return edge(new int[72], viewers, 0, rescues, SteeringFigures.NONE, 1, 0);
+  /** A site with the viewings of these numbers. */
+  private static Reading having(int from, int until) {
+    return crowd(Map.of(STAGE, until - from)).with(new ViewingIds(ids(from, until), ids(0, 0), 0));
+  }
+
+  private static long[] ids(int from, int until) {
+    return LongStream.range(from, until).toArray();
   }
 
   private static Reading edge(
       int[] gaze,
       int viewers,
       int trying,
-      long rescues,
       SteeringFigures steering,
       long pid,
       long misses) {
@@ -332,7 +341,6 @@ class FleetStateTest {
         new Figures(
             viewers,
             trying,
-            rescues,
             ExperienceSums.NONE,
             steering,
             2_000,

@@ -62,7 +62,6 @@ class PollPlanTest {
         new Figures(
             viewers,
             0,
-            0,
             ExperienceSums.NONE,
             SteeringFigures.of(Json.MAPPER.createObjectNode(), List.of()),
             2_000,

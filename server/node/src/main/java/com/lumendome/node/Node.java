@@ -1,5 +1,10 @@
 package com.lumendome.node;
 
+import tools.jackson.databind.node.ObjectNode;
+import com.lumendome.node.http.Request;
+import com.lumendome.node.http.Json;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import com.lumendome.machine.Peers;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
@@ -80,6 +85,7 @@ public final class Node implements AutoCloseable {
   private @Nullable DataFolder dataFolder;
   private volatile Callable<Optional<String>> problem = Optional::empty;
   private volatile Callable<Object> detail = Map::of;
+  private final Map<String, Supplier<Object>> extras = new ConcurrentHashMap<>();
   private volatile BiConsumer<String, byte[]> bulkReceiver = (_, _) -> {};
 
   public Node(Path clusterFile, String id, Role role) {
@@ -105,7 +111,7 @@ public final class Node implements AutoCloseable {
         .get("/health", Access.PUBLIC, _ -> Response.text("alive"))
         .get("/ready", Access.PUBLIC, _ -> readiness())
         .get("/metrics", Access.METRICS, _ -> scrape())
-        .get(NodeStatus.PATH, Access.NODE_OR_METRICS, _ -> Response.json(status()));
+        .get(NodeStatus.PATH, Access.NODE_OR_METRICS, this::answerStatus);
   }
 
   public String id() {
@@ -244,6 +250,18 @@ public final class Node implements AutoCloseable {
   /** Gives the role's part of the status, as a record or a map. Called like the readiness check. */
   public void describeWith(Callable<Object> description) {
     detail = description;
+  }
+
+  /** Gives a field of the status that is too large for all, and that {@code ?with=NAME} asks for. */
+  public void describeOnRequest(String name, Supplier<Object> description) {
+    extras.put(name, description);
+  }
+
+  private Response answerStatus(Request request) throws Exception {
+    ObjectNode status = Json.MAPPER.valueToTree(status());
+    String name = request.query("with").orElse("");
+    Supplier<Object> extra = extras.get(name);
+    return Response.json(extra == null ? status : status.putPOJO(name, extra.get()));
   }
 
   /** Closes this with the node, after the loop has stopped: the last added first. */

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import com.lumendome.edge.viewings.Ending;
+import com.lumendome.edge.viewings.RecordedStall;
 import com.lumendome.edge.viewings.ViewingRecord;
 import com.lumendome.node.ops.Table;
 import java.time.Instant;
@@ -62,14 +63,30 @@ final class ViewingTables {
 
   /** One viewer's viewings, and then each stall. */
   static String inFull(List<ViewingRecord> records) {
-    Table stalls = new Table("STALL", "SHOW", "LENGTH", "CAUSE");
-    for (ViewingRecord viewing : records) {
-      viewing
-          .stalls()
-          .forEach(it -> stalls.row(time(it.at()), show(viewing), seconds(it.ms()), it.cause()));
-    }
+    Table stalls = new Table("STALL", "SHOW", "LENGTH", "CAUSE", "STALLS");
+    records.forEach(viewing -> addStalls(viewing, stalls));
     return list(records)
-        + (records.stream().allMatch(it -> it.stalls().isEmpty()) ? "" : "\n" + stalls.listing());
+        + (records.stream().allMatch(it -> it.bsa() == 0) ? "" : "\n" + stalls.listing());
+  }
+
+  /** The rows add up to the viewing's figures. One has all the stalls between two reports. */
+  private static void addStalls(ViewingRecord viewing, Table table) {
+    RecordedStall before = new RecordedStall(0, 0, "", 0, 0);
+    int listed = 0;
+    long listedMs = 0;
+    for (RecordedStall stall : viewing.stalls()) {
+      boolean follows = stall.bsda() - stall.ms() == before.bsda();
+      int count = follows ? stall.bsa() - before.bsa() : 1;
+      table.row(
+          time(stall.at()), show(viewing), seconds(stall.ms()), stall.cause(), cell("%d", count));
+      listed += count;
+      listedMs += stall.ms();
+      before = stall;
+    }
+    if (listed < viewing.bsa() || listedMs < viewing.bsda()) {
+      String rest = cell("%d", viewing.bsa() - listed);
+      table.row("-", show(viewing), seconds(viewing.bsda() - listedMs), "unknown", rest);
+    }
   }
 
   private static String causes(List<ViewingRecord> viewings) {

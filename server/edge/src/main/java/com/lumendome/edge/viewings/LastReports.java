@@ -58,6 +58,23 @@ final class LastReports {
   }
 
   /**
+   * Adds to the last report what this site has seen since, so that no later report counts it again.
+   * False if that has been done, or a later report covers it.
+   */
+  synchronized boolean extend(ReportClaim seen) {
+    Taken taken = touch(idOf(seen.key()));
+    int at = taken.stays.size() - 1;
+    boolean open =
+        at >= 0
+            && taken.stays.get(at).equals(new Last(seen.number(), seen.counted()))
+            && taken.asked <= seen.number();
+    if (open) {
+      taken.stays.set(at, new Last(seen.number(), seen.total()));
+    }
+    return open;
+  }
+
+  /**
    * The last report before that number, for the site that has it. An earlier one that is read here
    * from now on is left to that site.
    */

@@ -6,6 +6,7 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
 import java.util.HexFormat;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A viewing whose record has not been written yet. {@link Viewings} holds its lock for a call. */
@@ -137,6 +138,21 @@ final class OpenViewing {
       ending = how;
       cause = why;
     }
+  }
+
+  /** What the bids showed of a stall after the last report. The player may never tell of it. */
+  Optional<ReportClaim> unreportedStall() {
+    Experience seen =
+        new Experience(
+            total.startupMs(),
+            total.playedMs(),
+            sum(total.stalls(), unreported.stalls()),
+            sum(total.stalledMs(), unreported.stalledMs()),
+            total.moves(),
+            total.scoredMs(),
+            total.quality());
+    return Optional.of(new ReportClaim(key, number, 0, total, seen, false))
+        .filter(_ -> number > 0 && !seen.equals(total));
   }
 
   /** Ends it if it has not ended. */

@@ -99,6 +99,7 @@ public final class ViewingDesk implements AutoCloseable {
             "lumen.viewings.deletes.unheard.seconds",
             () -> (MachineLoop.nowUs() - informedUs) / 1e6)
         .register(node.metrics());
+    node.describeOnRequest("audience", viewings.audience()::snapshot);
     HeldReports arrivals = new HeldReports(viewings, this::askSites);
     settling.scheduleWithFixedDelay(
         arrivals::settle, ARRIVALS_MS, ARRIVALS_MS, TimeUnit.MILLISECONDS);

@@ -95,6 +95,12 @@ public record ViewingRecord(
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
   ViewingRecord over(Collection<ViewingRecord> lines, List<Trouble> troubles) {
+    Long lastOfAll =
+        lines.stream()
+            .map(ViewingRecord::lastStall)
+            .filter(it -> it != null && bsa > 0)
+            .max(Long::compare)
+            .orElse(null);
     return new ViewingRecord(
         ts,
         started,
@@ -108,7 +114,7 @@ public record ViewingRecord(
         playedMs,
         bsa,
         bsda,
-        lastStall,
+        lastOfAll,
         qualityDb,
         moves,
         refusals,

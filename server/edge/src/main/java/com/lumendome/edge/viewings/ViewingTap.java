@@ -165,6 +165,7 @@ public final class ViewingTap {
         viewings.countRescue();
       }
       now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
+      viewings.audience().plays(this, key(viewing));
     }
     now.watch.follow(bid.playhead(), nowUs);
     if (now.justReported) {
@@ -187,7 +188,12 @@ public final class ViewingTap {
   }
 
   private void take(Stay now, Report report) {
-    viewing = viewing == null ? report.viewing() : viewing;
+    if (viewing == null) {
+      viewing = report.viewing();
+      if (now.bid != null) {
+        viewings.audience().plays(this, key(viewing));
+      }
+    }
     if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
       now.report = report;
       now.justReported = true;
@@ -229,6 +235,7 @@ public final class ViewingTap {
   private void endAs(Ending ending, @Nullable String cause) {
     Stay ended = stay;
     stay = null;
+    viewings.audience().ends(this, ending);
     viewings.dropSketch(this);
     if (ended == null || (ended.bid == null && ended.report == null)) {
       return;

@@ -41,6 +41,7 @@ public final class Viewings {
   /** Stand-ins for connections whose first report is long in coming. Each is replaced whole. */
   private final Map<ViewingTap, ViewingRecord> sketches = new ConcurrentHashMap<>();
 
+  private final Audience audience;
   private final LastReports lastReports = new LastReports();
   private volatile Predicate<ReportClaim> arrivals = _ -> false;
   private volatile SiteInsight insight;
@@ -62,6 +63,7 @@ public final class Viewings {
     this.titles = titles;
     this.wall = wall;
     this.clockUs = clockUs;
+    audience = new Audience(clockUs);
     startedUs = clockUs.getAsLong();
     insight = new SiteInsight((_, _) -> BaseSupply.AT_HAND, startedUs);
     meters = new ViewingMeters(registry, titles);
@@ -84,6 +86,10 @@ public final class Viewings {
   /** Refusals that follow each other closely make one record. */
   public void refused(String viewer, Digest show, String cause) {
     change(new Key(viewer, show, null), viewing -> viewing.refused(cause));
+  }
+
+  public Audience audience() {
+    return audience;
   }
 
   public ExperienceTotals totals() {
@@ -193,6 +199,7 @@ public final class Viewings {
         (_, viewing) -> {
           viewing.heard(wall.millis(), clockUs.getAsLong());
           viewing.end(from, ending, cause, unreported, last);
+          viewing.unreportedStall().filter(lastReports::extend).ifPresent(this::count);
           return viewing;
         });
     endListener.accept(ending);
@@ -250,6 +257,7 @@ public final class Viewings {
     long nowUs = clockUs.getAsLong();
     allowances.values().removeIf(allowance -> allowance.isWhole(nowUs));
     meters.forgetIdleShows(nowUs);
+    audience.forgetMoves(nowUs);
     return take(viewing -> viewing.isOver(nowUs));
   }
 

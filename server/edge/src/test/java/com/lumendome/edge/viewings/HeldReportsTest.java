@@ -1,5 +1,7 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.protocol.ViewerMessage.Rest;
+import static org.assertj.core.api.Assertions.within;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -104,6 +106,68 @@ class HeldReportsTest {
   }
 
   @Test
+  void aStallThatOutlastsItsLastReportCountsAsItsRecordHasIt() {
+    stallUntilCutOff("s1");
+    assertThat(sites.get("s1").viewings().records()).extracting("bsda").containsExactly(12_300);
+    assertThat(sum(ExperienceTotals::stalledSeconds)).isCloseTo(12.3, within(1e-9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2", "s4"})
+  void andCountsOnceIfItsViewerTellsOfItLater(String next) {
+    stallUntilCutOff("s1");
+    read(next, 2, new Experience(300, 1_000, 1, 13_000, 0, 0, 0), Experience.NONE);
+    assertSettlesAt(1);
+    assertThat(sum(ExperienceTotals::stalledSeconds)).isCloseTo(13, within(1e-9));
+    assertThat(sum(ExperienceTotals::stalls)).isOne();
+  }
+
+  @Test
+  void orHasToldAnotherSiteAlready() {
+    ViewingTap stalled = stall("s1");
+    read("s2", 2, new Experience(300, 1_000, 1, 13_000, 0, 0, 0), Experience.NONE);
+    assertSettlesAt(1);
+    stalled.closed();
+    assertThat(sum(ExperienceTotals::stalledSeconds)).isCloseTo(13, within(1e-9));
+  }
+
+  @Test
+  void aViewingHasOneNumberAtEverySiteAndKeepsItForAWhileAfterAMove() {
+    ViewingTap first = bidding("s1");
+    ViewingTap second = bidding("s2");
+    first.received(new Report(42, 1, 90_000, false, false, total(1), Experience.NONE));
+    long[] numbers = audience("s1").playing();
+    assertThat(numbers).hasSize(1);
+    nowUs += 4_999_999;
+    assertThat(audience("s2").unnamed()).as("it may still count at s1").isZero();
+    nowUs++;
+    assertThat(audience("s2").unnamed()).isOne();
+
+    second.received(new Report(42, 2, 90_000, false, false, total(2), Experience.NONE));
+    first.received(new Rest());
+    assertThat(audience("s2").playing()).isEqualTo(numbers);
+    assertThat(audience("s2").unnamed()).isZero();
+    assertThat(audience("s1").playing()).isEmpty();
+    assertThat(audience("s1").moved()).isEqualTo(numbers);
+
+    second.closed();
+    assertThat(audience("s2").playing()).isEmpty();
+    assertThat(audience("s2").moved()).isEmpty();
+    nowUs += 3_000_000;
+    assertThat(audience("s1").moved()).isEmpty();
+  }
+
+  @Test
+  void aMovedViewingsLastStallIsTheLastThatAnySiteHeardOf() {
+    Experience stalled = new Experience(300, 1_000, 2, 900, 0, 0, 0);
+    read("s1", 1, stalled, Experience.NONE);
+    read("s2", 2, stalled, stalled);
+    List<ViewingRecord> lines =
+        sites.values().stream().flatMap(site -> site.viewings().records().stream()).toList();
+    assertThat(FoundViewings.join(lines)).extracting("lastStall").containsExactly(0L);
+  }
+
+  @Test
   void aMoveBetweenNeighborsTroublesNoOtherSite() {
     read("s1", 1);
     read("s2", 2);
@@ -186,10 +250,37 @@ class HeldReportsTest {
   }
 
   private Runnable sent(String site, int number, Experience total, Experience confirmed) {
+    ViewingTap tap = bidding(site);
+    return () -> tap.received(new Report(42, number, 90_000, false, false, total, confirmed));
+  }
+
+  private ViewingTap bidding(String site) {
     Hello hello = new Hello(1, 1, Hello.Need.NEWCOMER, 10, START, LINK, Set.of(Ability.REPORT));
     ViewingTap tap = sites.get(site).viewings().tap("ann", new Digest(1, 2, 3, 4), hello);
     tap.received(new Bid(1, false, START, LINK, 5, Pose.FRONT, List.of()));
-    return () -> tap.received(new Report(42, number, 90_000, false, false, total, confirmed));
+    return tap;
+  }
+
+  /** It reports the first 2.3 s of a stall, and only its bids show the next 10 s. */
+  private ViewingTap stall(String site) {
+    ViewingTap tap = bidding(site);
+    Bid starved = new Bid(1, false, new Playhead(0, 1_000, 0, 1), LINK, 5, Pose.FRONT, List.of());
+    nowUs += 4_300_000;
+    tap.received(starved);
+    Experience told = new Experience(300, 1_000, 1, 2_300, 0, 0, 0);
+    tap.received(new Report(42, 1, 90_000, false, false, told, Experience.NONE));
+    tap.received(starved);
+    nowUs += 10_000_000;
+    tap.received(starved);
+    return tap;
+  }
+
+  private void stallUntilCutOff(String site) {
+    stall(site).closed();
+  }
+
+  private Audience.Snapshot audience(String site) {
+    return sites.get(site).viewings().audience().snapshot();
   }
 
   private static Experience total(int seconds) {
