@@ -50,6 +50,20 @@ class ComparisonTest {
   }
 
   @Test
+  void theOtherMeasuresAreOfTheFramesThatTheReportScores() {
+    Scenario scenario = new Story(8).viewers(4, "A").viewer("slow", "A", 0, 3).scenario();
+
+    Comparison comparison = compare(scenario, Links.exactly(List.of()), 2);
+
+    Map<PictureMeasure, Double> figures = comparison.pictures().runs().getFirst().figures();
+    for (Measure measure : List.of(Measure.WORST5, Measure.MEAN)) {
+      assertThat(figures.get(PictureMeasure.valueOf(measure.name())))
+          .isCloseTo(comparison.atEqualLink("lumen").mean(measure::of), within(0.002));
+    }
+    assertThat(figures).doesNotContainKey(PictureMeasure.MEAN_SSIM);
+  }
+
+  @Test
   void thePageNeedsNothingElseAndKeepsANameAsText(@TempDir Path folder) throws IOException {
     Scenario plain = new Story(4).viewers(1, "A").scenario();
     Scenario named =

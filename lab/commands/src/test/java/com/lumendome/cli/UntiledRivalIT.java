@@ -1,0 +1,153 @@
+package com.lumendome.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.lumendome.media.Grid;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code lumen compare} on a noisy film of 5 s with sound, for two viewers with 2 Mbps each. */
+@Timeout(240)
+class UntiledRivalIT {
+  private static final int SECONDS = 5;
+  private static final String FILM =
+      "-f lavfi -i testsrc2=384x192:r=6:d=5,noise=alls=25:allf=t%s -f lavfi -i sine=d=5 -qp 0 %s";
+
+  @TempDir static Path folder;
+  private static String first;
+
+  @BeforeAll
+  static void compareOnce() throws Exception {
+    TinyFilms.make(folder, FILM.formatted("", "film.mkv"));
+    first = compare("first", "video: film.mkv", 0);
+  }
+
+  @Test
+  void theRivalHasLongGopsBFramesAndAViewersShareOfTheLinkLessItsSound() throws Exception {
+    Files.copy(stream(), folder.resolve("types.h264"));
+    TinyFilms.make(folder, "-i types.h264 -vf select=key,metadata=add:k:1,metadata=print:file=keys -f null -");
+    TinyFilms.make(folder, "-i types.h264 -vf select=eq(pict_type\\,B),metadata=add:k:1,metadata=print:file=bs -f null -");
+
+    assertThat(Files.readAllLines(folder.resolve("keys"))).filteredOn(it -> it.startsWith("frame")).hasSize(2);
+    assertThat(folder.resolve("bs")).isNotEmptyFile();
+    assertThat(first).contains("384 wide, 1.76 Mbps of picture");
+    assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(1.764e6, withinPercentage(15));
+  }
+
+  @Test
+  void itsCellsAddUpToWhatFfmpegMeasuresOfWholeFrames() throws Exception {
+    Files.copy(stream(), folder.resolve("whole.h264"));
+    TinyFilms.make(
+        folder,
+        "-i whole.h264 -i film.mkv -lavfi [0]settb=1/6,setpts=N[a];[1:v]settb=1/6,setpts=N,split[b][c];"
+            + "[a][b]psnr=f=psnr[d];[d][c]ssim=f=ssim -an -f null -");
+    List<String[]> cells =
+        Files.readAllLines(scoresOfTheStream()).stream().skip(1).map(it -> it.split(",", -1)).toList();
+
+    double mse = mean(cells.stream().map(cell -> Grid.mse(Double.parseDouble(cell[0]))));
+    double ssim = mean(cells.stream().map(cell -> Double.parseDouble(cell[1])));
+    assertThat(Grid.psnrDb(mse)).isCloseTo(Grid.psnrDb(meanIn("psnr", "mse_y:")), within(0.02));
+    // Windows that span two cells are left out.
+    assertThat(1 - ssim).isCloseTo(1 - meanIn("ssim", "All:"), withinPercentage(3));
+    // The film is about as hard everywhere, and a step of the rate factor is worth under 2 dB.
+    assertThat(Double.parseDouble(row(first, "untiled").get(4))).isCloseTo(Grid.psnrDb(mse), within(1.0));
+  }
+
+  @Test
+  void theTablePlaysAsTheFilmDidWithNothingEncoded() throws Exception {
+    String again = compare("again", "video: film.mkv, tiles: first/compare-tiles.csv", 0);
+
+    assertThat(first).contains("Publishing", "Measuring", "Encoding the untiled");
+    assertThat(again).doesNotContain("Publishing", "Measuring", "Encoding the untiled");
+    assertThat(folder.resolve("again/compare.json"))
+        .hasSameTextualContentAs(folder.resolve("first/compare.json"));
+  }
+
+  @Test
+  void anEditedTableTriesAnotherEncoding() throws Exception {
+    List<String> lines = Files.readAllLines(folder.resolve("first/compare-tiles.csv"));
+    Stream<String> flawless = lines.stream().skip(1).map(it -> it.replaceAll("(,[^,]*){2}$", ",59,"));
+    Files.write(folder.resolve("edited.csv"), Stream.concat(lines.stream().limit(1), flawless).toList());
+    Files.write(folder.resolve("cut.csv"), lines.subList(0, 500));
+
+    String edited = compare("edited", "video: film.mkv, tiles: edited.csv", 0);
+
+    assertThat(row(edited.substring(edited.indexOf("The picture on")), "lumen"))
+        .containsExactly("lumen", "59.00", "59.00", "59.00", "59.00", "-", "-");
+    assertThat(edited).containsPattern("lumen +<= 1.00 x");
+    assertThat(compare("cut", "video: film.mkv, tiles: cut.csv", 2))
+        .contains("it ends before second 1, level 0, tile 67");
+  }
+
+  @Test
+  void theShowOfAnotherFilmIsRefused() throws Exception {
+    TinyFilms.make(folder, FILM.formatted(",hflip", "other.mkv"));
+    Path show = inCache("manifest").findFirst().orElseThrow().getParent();
+
+    assertThat(compare("other", "video: other.mkv, tiles: " + show, 2))
+        .contains("is not a show of", "and its index says");
+  }
+
+  private static String compare(String name, String film, int status) throws Exception {
+    Files.writeString(
+        folder.resolve(name + ".yaml"),
+        "{name: film, seed: 1, duration_s: 9, generate: {viewers: 2, site_link_mbps: [4], history: 0, %s}}"
+            .formatted(film));
+    return Launched.lumen(
+            folder, "compare", name + ".yaml", "--policy=lumen,untiled", "--link-scales=1", "--out=" + name)
+        .exitsWith(status);
+  }
+
+  private static Path stream() {
+    Matcher line = Pattern.compile("The untiled stream: (.*)").matcher(first);
+    assertThat(line.find()).as(first).isTrue();
+    return Path.of(line.group(1));
+  }
+
+  private static Path scoresOfTheStream() throws IOException {
+    for (Path scores : inCache("scores.csv").toList()) {
+      Path link = scores.resolveSibling("stream");
+      if (Files.exists(link) && Files.isSameFile(link, stream())) {
+        return scores;
+      }
+    }
+    throw new AssertionError("the stream was not measured");
+  }
+
+  private static Stream<Path> inCache(String name) throws IOException {
+    try (Stream<Path> files = Files.walk(folder.resolve("cache"))) {
+      return files.filter(file -> file.endsWith(name)).toList().stream();
+    }
+  }
+
+  private static List<String> row(String text, String policy) {
+    return text.lines()
+        .map(line -> List.of(line.strip().split(" +", -1)))
+        .filter(cells -> cells.getFirst().equals(policy))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static double meanIn(String log, String label) throws IOException {
+    return mean(
+        Pattern.compile(label + "([0-9.]+)")
+            .matcher(Files.readString(folder.resolve(log)))
+            .results()
+            .map(match -> Double.parseDouble(match.group(1))));
+  }
+
+  private static double mean(Stream<Double> values) {
+    return values.mapToDouble(it -> it).average().orElseThrow();
+  }
+}
