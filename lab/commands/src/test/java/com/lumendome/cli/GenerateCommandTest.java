@@ -28,6 +28,12 @@ class GenerateCommandTest {
   }
 
   @Test
+  void takesAListOfEachSitesMachines() {
+    assertThat(generate("site_viewers=4,2,2", "site_edges=3,1,1")).as(said::toString).isZero();
+    assertThat(ScenarioReader.read(folder.resolve("scenario.yaml")).sites()).hasSize(5);
+  }
+
+  @Test
   void writesAScenarioThatReadsBack() {
     assertThat(
             generate(

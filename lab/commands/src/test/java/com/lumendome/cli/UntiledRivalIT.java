@@ -14,15 +14,18 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code lumen compare} on a noisy film of 5 s with sound, for two viewers with 2 Mbps each. */
+/** {@code lumen compare} on a noisy film of 5 s with sound, for one viewer at a site of 1.2 Mbps. */
 @Timeout(240)
+@TestMethodOrder(MethodOrderer.MethodName.class) // So the suite keeps them with their one set-up.
 class UntiledRivalIT {
   private static final int SECONDS = 5;
   private static final String FILM =
-      "-f lavfi -i testsrc2=384x192:r=6:d=5,noise=alls=25:allf=t%s -f lavfi -i sine=d=5 -qp 0 %s";
+      "-f lavfi -i testsrc2=192x96:r=12:d=5,noise=alls=20:allf=t%s -f lavfi -i sine=d=5 -qp 0 -preset ultrafast %s";
 
   @TempDir static Path folder;
   private static String first;
@@ -30,6 +33,13 @@ class UntiledRivalIT {
   @BeforeAll
   static void compareOnce() throws Exception {
     TinyFilms.make(folder, FILM.formatted("", "film.mkv"));
+    Files.writeString(folder.resolve("head.csv"), "t_ms,yaw_deg,pitch_deg\n0,0,0\n9000,90,0\n");
+    Files.writeString(
+        folder.resolve("viewers.csv"),
+        """
+        viewer,site,show,join_s,start_s,watch_s,link_mbps,rtt_ms,trace
+        ann,s1,film,0,0,9,50,20,head.csv
+        """);
     first = compare("first", "video: film.mkv", 0);
   }
 
@@ -41,27 +51,27 @@ class UntiledRivalIT {
 
     assertThat(Files.readAllLines(folder.resolve("keys"))).filteredOn(it -> it.startsWith("frame")).hasSize(2);
     assertThat(folder.resolve("bs")).isNotEmptyFile();
-    assertThat(first).contains("384 wide, 1.76 Mbps of picture");
-    assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(1.764e6, withinPercentage(15));
+    assertThat(first).contains("192 wide, 1.02 Mbps of picture");
+    assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(1.02e6, withinPercentage(15));
   }
 
   @Test
-  void itsCellsAddUpToWhatFfmpegMeasuresOfWholeFrames() throws Exception {
+  void aCellsScoresAreThoseThatFfmpegGivesThatPartOfThatSecond() throws Exception {
     Files.copy(stream(), folder.resolve("whole.h264"));
+    String tile15OfSecond1 = "settb=1/12,setpts=N,trim=1:2,crop=16:16:48:16";
     TinyFilms.make(
         folder,
-        "-i whole.h264 -i film.mkv -lavfi [0]settb=1/6,setpts=N[a];[1:v]settb=1/6,setpts=N,split[b][c];"
-            + "[a][b]psnr=f=psnr[d];[d][c]ssim=f=ssim -an -f null -");
+        "-i whole.h264 -i film.mkv -lavfi [0]%1$s[a];[1:v]%1$s,split[b][c];[a][b]psnr=f=psnr[d];[d][c]ssim=f=ssim -an -f null -"
+            .formatted(tile15OfSecond1));
     List<String[]> cells =
         Files.readAllLines(scoresOfTheStream()).stream().skip(1).map(it -> it.split(",", -1)).toList();
 
-    double mse = mean(cells.stream().map(cell -> Grid.mse(Double.parseDouble(cell[0]))));
-    double ssim = mean(cells.stream().map(cell -> Double.parseDouble(cell[1])));
-    assertThat(Grid.psnrDb(mse)).isCloseTo(Grid.psnrDb(meanIn("psnr", "mse_y:")), within(0.02));
-    // Windows that span two cells are left out.
-    assertThat(1 - ssim).isCloseTo(1 - meanIn("ssim", "All:"), withinPercentage(3));
-    // The film is about as hard everywhere, and a step of the rate factor is worth under 2 dB.
-    assertThat(Double.parseDouble(row(first, "untiled").get(4))).isCloseTo(Grid.psnrDb(mse), within(1.0));
+    String[] cell = cells.get(Grid.TILES + 15);
+    assertThat(Double.parseDouble(cell[0])).isCloseTo(Grid.psnrDb(meanIn("psnr", "mse_y:")), within(0.02));
+    assertThat(Double.parseDouble(cell[1])).isCloseTo(meanIn("ssim", "All:"), within(1e-6));
+    // The film is about as hard everywhere, and its rate is within one rate factor of this stream.
+    assertThat(Double.parseDouble(row(first, "untiled").get(4)))
+        .isCloseTo(mean(cells.stream().map(it -> Double.parseDouble(it[0]))), within(1.2));
   }
 
   @Test
@@ -102,7 +112,7 @@ class UntiledRivalIT {
   private static String compare(String name, String film, int status) throws Exception {
     Files.writeString(
         folder.resolve(name + ".yaml"),
-        "{name: film, seed: 1, duration_s: 9, generate: {viewers: 2, site_link_mbps: [4], history: 0, %s}}"
+        "{name: film, seed: 1, duration_s: 9, viewers: viewers.csv, sites: [{id: s1, link_mbps: 1.2}], shows: [{id: film, seconds: 9, %s}]}"
             .formatted(film));
     return Launched.lumen(
             folder, "compare", name + ".yaml", "--policy=lumen,untiled", "--link-scales=1", "--out=" + name)

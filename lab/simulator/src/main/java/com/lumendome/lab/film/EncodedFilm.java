@@ -34,7 +34,6 @@ import java.util.stream.IntStream;
  * that repeat it. One thread of a process may use these at a time, since they share the show cache.
  */
 public final class EncodedFilm {
-  private static final String TITLE = "film";
   private static final String SCORES = "scores.csv";
 
   /** An index and ffmpeg's log each round to 0.01 dB. */
@@ -50,7 +49,7 @@ public final class EncodedFilm {
   private final Consumer<String> steps;
 
   /** Takes no more than {@code mostSeconds} of the film. */
-  public EncodedFilm(Film film, int mostSeconds, Consumer<String> steps) throws IOException {
+  public EncodedFilm(String title, Film film, int mostSeconds, Consumer<String> steps) throws IOException {
     this.film = film;
     this.steps = steps;
     VideoShow probe = maker(OptionalInt.empty());
@@ -62,7 +61,7 @@ public final class EncodedFilm {
       return;
     }
     try (ShowCache cache = ShowCache.ofUser()) {
-      Scenario.Show once = new Scenario.Show(TITLE, seconds, 0, List.of(), false, film);
+      Scenario.Show once = new Scenario.Show(title, seconds, 0, List.of(), false, film);
       ShowFolder folder =
           new ShowFolder(film.tiles().isPresent() ? film.tiles().get() : cache.get(once, 1, steps));
       if (!Files.exists(folder.manifest())) {
@@ -111,7 +110,7 @@ public final class EncodedFilm {
   }
 
   private VideoShow maker(OptionalInt seconds) throws IOException {
-    return new VideoShow(TITLE, film.file(), seconds, film.codec(), _ -> {});
+    return new VideoShow("film", film.file(), seconds, film.codec(), _ -> {});
   }
 
   private boolean hasTheFilmsForm(VideoFormat other) {

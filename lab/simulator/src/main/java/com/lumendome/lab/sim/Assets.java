@@ -9,6 +9,7 @@ import com.lumendome.lab.film.EncodedFilm;
 import com.lumendome.media.SegmentIndex;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.function.IntFunction;
 import java.util.Map;
@@ -60,17 +61,16 @@ public final class Assets {
 
   /** One at a time, because the threads of one process cannot share the show cache. */
   public synchronized EncodedFilm film(Scenario scenario, Film film) {
-    int seconds =
+    Scenario.Show longest =
         scenario.shows().stream()
             .filter(show -> film.equals(show.video()))
-            .mapToInt(Scenario.Show::seconds)
-            .max()
+            .max(Comparator.comparingInt(Scenario.Show::seconds))
             .orElseThrow();
     return films.computeIfAbsent(
-        Map.entry(film, seconds),
+        Map.entry(film, longest.seconds()),
         _ -> {
           try {
-            return new EncodedFilm(film, seconds, System.err::println);
+            return new EncodedFilm(longest.id(), film, longest.seconds(), System.err::println);
           } catch (IOException e) {
             throw new UncheckedIOException(e);
           }
