@@ -64,8 +64,7 @@ public record Lens(double widthDeg, double heightDeg, double rollDeg) {
   /**
    * The picture's area in each row and degree of yaw. Along one meridian, with t = tan(latitude), a
    * ray's depth is linear in t, so each edge of the picture bounds t, and the area, the integral of
-   * 1 / depth^3, has a closed form. No ray is cast. The solid angle is the rise in
-   * sin(latitude).
+   * 1 / depth^3, has a closed form. No ray is cast. The solid angle is the rise in sin(latitude).
    */
   private double[][] stripAreas(double pitch, boolean solid) {
     double sin = Math.sin(pitch);

@@ -1,17 +1,17 @@
 package com.lumendome.cli;
 
-import com.lumendome.edge.viewings.Audience;
-import java.util.Collections;
 import static com.lumendome.cli.ScriptedSites.viewings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
+import com.lumendome.edge.viewings.Audience;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;

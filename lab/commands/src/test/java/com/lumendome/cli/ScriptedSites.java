@@ -1,9 +1,8 @@
 package com.lumendome.cli;
 
-import com.lumendome.edge.viewings.Audience;
-import java.util.function.Supplier;
 import com.lumendome.edge.steering.SteeringStatus;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
+import com.lumendome.edge.viewings.Audience;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
@@ -34,6 +33,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import tools.jackson.databind.node.ObjectNode;

@@ -13,13 +13,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code lumen compare} on a noisy film of 5 s with sound, for one viewer at a site of 1.2 Mbps. */
+/**
+ * {@code lumen compare} on a noisy film of 5 s with sound, for one viewer at a site of 1.2 Mbps.
+ */
 @Timeout(240)
 @TestMethodOrder(MethodOrderer.MethodName.class) // So the suite keeps them with their one set-up.
 class UntiledRivalIT {
@@ -46,10 +48,15 @@ class UntiledRivalIT {
   @Test
   void theRivalHasLongGopsBFramesAndAViewersShareOfTheLinkLessItsSound() throws Exception {
     Files.copy(stream(), folder.resolve("types.h264"));
-    TinyFilms.make(folder, "-i types.h264 -vf select=key,metadata=add:k:1,metadata=print:file=keys -f null -");
-    TinyFilms.make(folder, "-i types.h264 -vf select=eq(pict_type\\,B),metadata=add:k:1,metadata=print:file=bs -f null -");
+    TinyFilms.make(
+        folder, "-i types.h264 -vf select=key,metadata=add:k:1,metadata=print:file=keys -f null -");
+    TinyFilms.make(
+        folder,
+        "-i types.h264 -vf select=eq(pict_type\\,B),metadata=add:k:1,metadata=print:file=bs -f null -");
 
-    assertThat(Files.readAllLines(folder.resolve("keys"))).filteredOn(it -> it.startsWith("frame")).hasSize(2);
+    assertThat(Files.readAllLines(folder.resolve("keys")))
+        .filteredOn(it -> it.startsWith("frame"))
+        .hasSize(2);
     assertThat(folder.resolve("bs")).isNotEmptyFile();
     assertThat(first).contains("192 wide, 1.02 Mbps of picture");
     assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(1.02e6, withinPercentage(15));
@@ -61,13 +68,17 @@ class UntiledRivalIT {
     String tile15OfSecond1 = "settb=1/12,setpts=N,trim=1:2,crop=16:16:48:16";
     TinyFilms.make(
         folder,
-        "-i whole.h264 -i film.mkv -lavfi [0]%1$s[a];[1:v]%1$s,split[b][c];[a][b]psnr=f=psnr[d];[d][c]ssim=f=ssim -an -f null -"
+        "-cpuflags 0 -i whole.h264 -i film.mkv -lavfi [0]%1$s[a];[1:v]%1$s,split[b][c];[a][b]psnr=f=psnr[d];[d][c]ssim=f=ssim -an -f null -"
             .formatted(tile15OfSecond1));
     List<String[]> cells =
-        Files.readAllLines(scoresOfTheStream()).stream().skip(1).map(it -> it.split(",", -1)).toList();
+        Files.readAllLines(scoresOfTheStream()).stream()
+            .skip(1)
+            .map(it -> it.split(",", -1))
+            .toList();
 
     String[] cell = cells.get(Grid.TILES + 15);
-    assertThat(Double.parseDouble(cell[0])).isCloseTo(Grid.psnrDb(meanIn("psnr", "mse_y:")), within(0.02));
+    assertThat(Double.parseDouble(cell[0]))
+        .isCloseTo(Grid.psnrDb(meanIn("psnr", "mse_y:")), within(0.02));
     assertThat(Double.parseDouble(cell[1])).isCloseTo(meanIn("ssim", "All:"), within(1e-6));
     // The film is about as hard everywhere, and its rate is within one rate factor of this stream.
     assertThat(Double.parseDouble(row(first, "untiled").get(4)))
@@ -87,8 +98,10 @@ class UntiledRivalIT {
   @Test
   void anEditedTableTriesAnotherEncoding() throws Exception {
     List<String> lines = Files.readAllLines(folder.resolve("first/compare-tiles.csv"));
-    Stream<String> flawless = lines.stream().skip(1).map(it -> it.replaceAll("(,[^,]*){2}$", ",59,"));
-    Files.write(folder.resolve("edited.csv"), Stream.concat(lines.stream().limit(1), flawless).toList());
+    Stream<String> flawless =
+        lines.stream().skip(1).map(it -> it.replaceAll("(,[^,]*){2}$", ",59,"));
+    Files.write(
+        folder.resolve("edited.csv"), Stream.concat(lines.stream().limit(1), flawless).toList());
     Files.write(folder.resolve("cut.csv"), lines.subList(0, 500));
 
     String edited = compare("edited", "video: film.mkv, tiles: edited.csv", 0);
@@ -115,7 +128,12 @@ class UntiledRivalIT {
         "{name: film, seed: 1, duration_s: 9, viewers: viewers.csv, sites: [{id: s1, link_mbps: 1.2}], shows: [{id: film, seconds: 9, %s}]}"
             .formatted(film));
     return Launched.lumen(
-            folder, "compare", name + ".yaml", "--policy=lumen,untiled", "--link-scales=1", "--out=" + name)
+            folder,
+            "compare",
+            name + ".yaml",
+            "--policy=lumen,untiled",
+            "--link-scales=1",
+            "--out=" + name)
         .exitsWith(status);
   }
 

@@ -1,8 +1,5 @@
 package com.lumendome.web;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.config.ClusterFile;
@@ -15,7 +12,10 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FleetStateTest {
   private static final int STAGE = 30;
@@ -329,12 +329,7 @@ class FleetStateTest {
   }
 
   private static Reading edge(
-      int[] gaze,
-      int viewers,
-      int trying,
-      SteeringFigures steering,
-      long pid,
-      long misses) {
+      int[] gaze, int viewers, int trying, SteeringFigures steering, long pid, long misses) {
     return new Reading(
         Health.UP,
         null,

@@ -1,10 +1,5 @@
 package com.lumendome.node;
 
-import tools.jackson.databind.node.ObjectNode;
-import com.lumendome.node.http.Request;
-import com.lumendome.node.http.Json;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
 import com.lumendome.machine.Peers;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
@@ -12,8 +7,10 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.files.DataFolder;
 import com.lumendome.node.http.Access;
 import com.lumendome.node.http.HttpConnection;
+import com.lumendome.node.http.Json;
 import com.lumendome.node.http.NodeClient;
 import com.lumendome.node.http.PacedLink;
+import com.lumendome.node.http.Request;
 import com.lumendome.node.http.Response;
 import com.lumendome.node.http.Routes;
 import com.lumendome.node.keys.CertificateEnd;
@@ -34,6 +31,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
@@ -45,6 +43,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * What every server is built on. Open it, add routes and a machine, and start it:
@@ -252,7 +251,9 @@ public final class Node implements AutoCloseable {
     detail = description;
   }
 
-  /** Gives a field of the status that is too large for all, and that {@code ?with=NAME} asks for. */
+  /**
+   * Gives a field of the status that is too large for all, and that {@code ?with=NAME} asks for.
+   */
   public void describeOnRequest(String name, Supplier<Object> description) {
     extras.put(name, description);
   }

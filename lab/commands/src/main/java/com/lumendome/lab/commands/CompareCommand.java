@@ -4,14 +4,14 @@ import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.lab.compare.Comparison;
 import com.lumendome.lab.compare.ComparisonFiles;
-import com.lumendome.lab.compare.Sweep;
-import com.lumendome.lab.policy.Policy;
-import com.lumendome.media.BadInputException;
 import com.lumendome.lab.compare.Pictures;
+import com.lumendome.lab.compare.Sweep;
 import com.lumendome.lab.compare.UntiledRival;
+import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.SimulationSettings;
+import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,7 +58,8 @@ final class CompareCommand implements Callable<Integer> {
       names = "--link-scales",
       split = ",",
       paramLabel = "F",
-      description = "Default: 1, then 1.5, 2 and 3 until a policy matches the first; against 'untiled', also 0.5 and 0.7.")
+      description =
+          "Default: 1, then 1.5, 2 and 3 until a policy matches the first; against 'untiled', also 0.5 and 0.7.")
   @Nullable List<Double> linkScales;
 
   @Option(
@@ -103,7 +104,8 @@ final class CompareCommand implements Callable<Integer> {
     pictures
         .untiled()
         .ifPresent(
-            it -> spec.commandLine().getOut().println("The untiled stream: " + it.encoding().file()));
+            it ->
+                spec.commandLine().getOut().println("The untiled stream: " + it.encoding().file()));
     spec.commandLine().getOut().println("The promises were not checked. Plots: " + page);
     return ExitStatus.OK;
   }

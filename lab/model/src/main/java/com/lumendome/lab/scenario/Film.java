@@ -27,7 +27,10 @@ public record Film(Path file, VideoCodec codec, Optional<Path> tiles) {
             video ->
                 new Film(
                     file(video),
-                    block.find("codec").map(it -> it.choice(VideoCodec.class)).orElse(VideoCodec.H264),
+                    block
+                        .find("codec")
+                        .map(it -> it.choice(VideoCodec.class))
+                        .orElse(VideoCodec.H264),
                     block.find("tiles").map(it -> it.path().toAbsolutePath())));
   }
 

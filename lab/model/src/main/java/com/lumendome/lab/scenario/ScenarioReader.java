@@ -204,7 +204,16 @@ public final class ScenarioReader {
     List<Show> shows = new ArrayList<>();
     Set<String> ids = new HashSet<>();
     for (YamlValue show : list.items()) {
-      show.only("id", "seconds", "seed", "video", "codec", "tiles", "history", "real_size", "showing_at_s");
+      show.only(
+          "id",
+          "seconds",
+          "seed",
+          "video",
+          "codec",
+          "tiles",
+          "history",
+          "real_size",
+          "showing_at_s");
       YamlValue id = show.get("id");
       if (!ids.add(id.text())) {
         throw id.error("there is already a show '" + id.text() + "'");

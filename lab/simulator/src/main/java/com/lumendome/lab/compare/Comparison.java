@@ -54,13 +54,14 @@ public record Comparison(List<Measured> runs, PictureComparison pictures) {
 
   /** Whether the policy has reached each figure of the first policy and of any untiled stream. */
   boolean matches(String policy) {
-    return pictures.matches(policy) && Stream.of(Measure.values())
-        .allMatch(
-            measure -> {
-              Double targetDb = targetDb(measure);
-              return targetDb == null
-                  || curve(policy, measure).values().stream().anyMatch(db -> db >= targetDb);
-            });
+    return pictures.matches(policy)
+        && Stream.of(Measure.values())
+            .allMatch(
+                measure -> {
+                  Double targetDb = targetDb(measure);
+                  return targetDb == null
+                      || curve(policy, measure).values().stream().anyMatch(db -> db >= targetDb);
+                });
   }
 
   @Nullable Double targetDb(Measure measure) {

@@ -21,7 +21,11 @@ import org.apache.commons.csv.CSVPrinter;
 public final class ComparisonFiles {
   private record Rows(String caption, List<List<String>> rows) {}
 
-  private record Data(String title, List<Rows> tables, List<Report> reports, List<PictureComparison.Run> pictures) {}
+  private record Data(
+      String title,
+      List<Rows> tables,
+      List<Report> reports,
+      List<PictureComparison.Run> pictures) {}
 
   private ComparisonFiles() {}
 
@@ -31,7 +35,8 @@ public final class ComparisonFiles {
         comparison.sections().stream()
             .map(section -> new Rows(section.caption(), section.table().rows()))
             .toList();
-    Data data = new Data(comparison.title(), tables, comparison.reports(), comparison.pictures().runs());
+    Data data =
+        new Data(comparison.title(), tables, comparison.reports(), comparison.pictures().runs());
     Files.writeString(
         folder.resolve("compare.json"), ReportJson.MAPPER.writeValueAsString(data) + "\n");
     writeRuns(comparison, folder.resolve("compare.csv"));

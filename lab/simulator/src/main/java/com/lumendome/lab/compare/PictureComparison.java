@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 /** A comparison's runs by every {@link PictureMeasure}, and against any untiled stream. */
 public record PictureComparison(List<Run> runs, Optional<UntiledRival> untiled) {
   /** One seed of one policy on one link. */
-  public record Run(String policy, double linkScale, long seed, Map<PictureMeasure, Double> figures) {}
+  public record Run(
+      String policy, double linkScale, long seed, Map<PictureMeasure, Double> figures) {}
 
   /** The share of the link that a policy needs to match the untiled stream, if both have it. */
   public Optional<BreakEven> breakEven(String policy, PictureMeasure measure) {

@@ -75,7 +75,8 @@ public final class Sweep {
   private final List<Run> waiting = new ArrayList<>();
 
   /** Takes the same scenario with one seed or more. */
-  public Sweep(List<Scenario> seeds, List<Policy> policies, Links links, int threads, Pictures pictures) {
+  public Sweep(
+      List<Scenario> seeds, List<Policy> policies, Links links, int threads, Pictures pictures) {
     this.pictures = pictures;
     this.seeds = seeds;
     untilMatched = links.untilMatched();

@@ -114,7 +114,9 @@ public record UntiledRival(Encoding encoding, Map<PictureMeasure, Double> figure
               Trace trace = assets.trace(viewer.trace());
               Headset.Worn headset = scenario.headset().wornBy(viewer);
               long watchedUs = scenario.leaveUs(viewer) - scenario.startAtUs(viewer);
-              for (long frame = 0; frame < watchedUs * FRAMES_PER_SECOND / Grid.SEGMENT_US; frame++) {
+              for (long frame = 0;
+                  frame < watchedUs * FRAMES_PER_SECOND / Grid.SEGMENT_US;
+                  frame++) {
                 long atUs = viewer.startUs() + frame * Grid.SEGMENT_US / FRAMES_PER_SECOND;
                 int second = (int) (atUs / Grid.SEGMENT_US);
                 eyes.see(

@@ -49,7 +49,8 @@ public final class EncodedFilm {
   private final Consumer<String> steps;
 
   /** Takes no more than {@code mostSeconds} of the film. */
-  public EncodedFilm(String title, Film film, int mostSeconds, Consumer<String> steps) throws IOException {
+  public EncodedFilm(String title, Film film, int mostSeconds, Consumer<String> steps)
+      throws IOException {
     this.film = film;
     this.steps = steps;
     VideoShow probe = maker(OptionalInt.empty());
@@ -172,6 +173,8 @@ public final class EncodedFilm {
 
   private BadInputException notOfThisFilm(String sign) {
     return new BadInputException(
-        "%s is not a show of %s: %s".formatted(film.tiles().map(Path::toString).orElse("the cached show"), film.file(), sign));
+        "%s is not a show of %s: %s"
+            .formatted(
+                film.tiles().map(Path::toString).orElse("the cached show"), film.file(), sign));
   }
 }

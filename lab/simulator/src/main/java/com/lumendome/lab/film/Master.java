@@ -32,7 +32,10 @@ record Master(FilmFrames frames, VideoFormat format, int seconds, Digest recipe)
   /** What the cache books for a second of a stream: the brief's 5 Mbps. */
   private static final long BYTES_A_SECOND = 625_000;
 
-  /** The cache's folder of something that is made of this film, which is written first if it is not there. */
+  /**
+   * The cache's folder of something that is made of this film, which is written first if it is not
+   * there.
+   */
   Path cached(String what, ShowCache.EntryWriter writer) throws IOException {
     String key = Digest.of((recipe + " " + what).getBytes(UTF_8)) + "-" + seconds * BYTES_A_SECOND;
     try (ShowCache cache = ShowCache.ofUser()) {
@@ -51,7 +54,8 @@ record Master(FilmFrames frames, VideoFormat format, int seconds, Digest recipe)
     int side = format.tileSide(format.widths().size() - 1);
     String size = tiled ? side + ":" + side : COLUMNS * side + ":" + ROWS * side;
     String numbering = Distortion.prepare(format.frameRate());
-    Ffmpeg.Command ffmpeg = frames.open(work);
+    // With SSE4, ffmpeg 5.1's SSIM reads past the end of a row at some widths.
+    Ffmpeg.Command ffmpeg = frames.open(work).options("-cpuflags -sse4.1");
     StringBuilder graph = new StringBuilder();
     StringBuilder parts = new StringBuilder();
     for (int i = 1; i <= streams.size(); i++) {

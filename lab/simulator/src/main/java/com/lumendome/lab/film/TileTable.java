@@ -29,7 +29,8 @@ import java.util.stream.IntStream;
  */
 public record TileTable(List<Entry> entries) {
   private static final int ENTRIES_A_SECOND = LEVELS * TILES;
-  private static final List<String> COLUMNS = List.of("second", "level", "tile", "bytes", "psnr_db");
+  private static final List<String> COLUMNS =
+      List.of("second", "level", "tile", "bytes", "psnr_db");
 
   /** {@code ssim} is empty until it has been measured. */
   public record Entry(int bytes, double psnrDb, OptionalDouble ssim) {}
@@ -122,7 +123,8 @@ public record TileTable(List<Entry> entries) {
     for (Entry entry : entries) {
       int i = measured.size();
       double ssim = levels.get(i / TILES % LEVELS).at(i / ENTRIES_A_SECOND, i % TILES).ssim();
-      measured.add(new Entry(entry.bytes, entry.psnrDb, OptionalDouble.of(Decimals.rounded(ssim, 6))));
+      measured.add(
+          new Entry(entry.bytes, entry.psnrDb, OptionalDouble.of(Decimals.rounded(ssim, 6))));
     }
     return new TileTable(measured);
   }

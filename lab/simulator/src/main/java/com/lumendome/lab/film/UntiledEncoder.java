@@ -36,7 +36,8 @@ public final class UntiledEncoder {
    * @param bytesPerSecond below the wanted rate only if the finest encoding is
    * @param file the bare stream that is nearest, to look at
    */
-  public record Encoding(int width, double crf, double bytesPerSecond, CellScores scores, Path file) {}
+  public record Encoding(
+      int width, double crf, double bytesPerSecond, CellScores scores, Path file) {}
 
   /**
    * @param options the count of threads is fixed, since it changes the bytes

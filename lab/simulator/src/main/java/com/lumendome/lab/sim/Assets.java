@@ -1,19 +1,19 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.lab.film.EncodedFilm;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.run.SegmentPool;
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.media.Trace;
-import com.lumendome.lab.film.EncodedFilm;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.Trace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.function.IntFunction;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

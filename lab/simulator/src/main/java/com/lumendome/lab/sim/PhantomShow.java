@@ -4,6 +4,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.ModelDisk;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.lab.film.EncodedFilm;
 import com.lumendome.lab.run.SegmentPool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Catalog;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import com.lumendome.lab.film.EncodedFilm;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -28,8 +28,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A show with the real sizes, PSNRs and hash trees, but no bytes. Its tiles' digests are made
- * up. Any thread may use it.
+ * A show with the real sizes, PSNRs and hash trees, but no bytes. Its tiles' digests are made up.
+ * Any thread may use it.
  */
 final class PhantomShow {
   private final IntFunction<SegmentIndex> source;
@@ -78,7 +78,10 @@ final class PhantomShow {
   }
 
   private List<Digest> indexDigests() {
-    return IntStream.range(0, segments()).parallel().mapToObj(i -> source.apply(i).digest()).toList();
+    return IntStream.range(0, segments())
+        .parallel()
+        .mapToObj(i -> source.apply(i).digest())
+        .toList();
   }
 
   Digest id() {

@@ -14,7 +14,9 @@ public final class Audience {
   /** A viewer that a site has let go has joined the next by then. */
   private static final long MOVE_US = 3_000_000;
 
-  /** A site drops a viewer that is unheard for 4 s, so one that has stayed this long is only here. */
+  /**
+   * A site drops a viewer that is unheard for 4 s, so one that has stayed this long is only here.
+   */
   private static final long SETTLED_US = 5_000_000;
 
   /** Two of 200,000 viewings share such a number once in 14,000 audiences. */
@@ -24,7 +26,8 @@ public final class Audience {
    * As an edge's status has it.
    *
    * @param moved viewings that have just gone to another site
-   * @param unnamed players that have stayed for a while without a report, which alone gives a number
+   * @param unnamed players that have stayed for a while without a report, which alone gives a
+   *     number
    */
   @SuppressWarnings("ArrayRecordComponent") // It is only written as JSON.
   public record Snapshot(long[] playing, long[] moved, int unnamed) {}

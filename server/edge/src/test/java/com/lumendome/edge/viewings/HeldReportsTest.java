@@ -1,9 +1,8 @@
 package com.lumendome.edge.viewings;
 
-import com.lumendome.protocol.ViewerMessage.Rest;
-import static org.assertj.core.api.Assertions.within;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -18,6 +17,7 @@ import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
+import com.lumendome.protocol.ViewerMessage.Rest;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Path;
