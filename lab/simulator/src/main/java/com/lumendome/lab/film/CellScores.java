@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  */
 public record CellScores(List<Cell> cells) {
   /**
+   * One cell in one second.
+   *
    * @param psnrDb of luma, as in an index
    * @param ssim of luma and chroma, each by its number of samples
    */
