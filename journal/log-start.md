@@ -18,6 +18,8 @@ Two members that are sure of their disks start the log. Otherwise every node mus
 
 A folder answers for a node only if the node's address is this machine's, and the member can see the copy of every node that says it has one. So containers that share the host's network do not take each other for empty.
 
+That first form broke clusters whose nodes have a network namespace each and share one disk: with no trace store started, their log never began. A member that sees the folder of a member with another address now also believes the folders when it founds a log, and those of trace stores always. It never believes them for a far origin or site once a log exists.
+
 ## Handing back
 
 A generation lists the nodes that it began without. A listed node finds by its epochs where its copy parted, and asks each part for its denials. The first design also noted in the log how far each lost epoch had been handed back. That is not needed, since each change is harmless to repeat: a revocation carries its id, and a cancel the index of its scheduling.
@@ -28,3 +30,34 @@ A follower's index can now fall, when its copy had a higher generation than the 
 
 - **A member's last entries may never have been committed.** One that was halted, and then failed to copy the new generation, looked parted, and the next start asked for the operator. `LogFaultsTest` found that at seed 17. A generation now also lists members whose logs end in an earlier term.
 - **The highest generation is not the latest.** A skipped site may have a higher one than the restored log, and would have replaced it at the next reboot. A copy that the members' log lists as skipped is now merged, and not chosen.
+
+## A start without the command
+
+A large fleet always has some node down, so the rule needs the command after every joint reboot of two registrars. I modelled two weaker rules in [start.pml](../server/node/src/test/resources/start.pml), with three members, three followers and one denial. A run fails if a denial whose command succeeded is missing from the new log while some disk holds it.
+
+- *Two members:* start without the third member, if every follower answers. This is the power cut with a dead registrar.
+- *Most ran on:* start without one member and one follower, if the other followers have kept running since they caught up. This is a reboot of the registrars while a site is down.
+
+Each was tried with two additions. *Witnessed:* a command succeeds only once most followers have synced its change. *Promise:* a follower that has answered confirms nothing of the old generation.
+
+| Rule | Additions | Disks restored | States | Result |
+|---|---|---|---|---|
+| Every node, as built | none | any number | 162,320 | Safe |
+| The same without the halt | none | any number | | Two members commit after they have answered |
+| Two members | none | 0 | 80,318 | Safe |
+| Two members | none | 1 | | Two members commit, one is restored, and the other is silent |
+| Two members | witnessed | 1 | | The silent leader feeds the followers after they have answered, and they confirm |
+| Two members | both | 2 | 1,181,499 | Safe |
+| Two members | both | 3 | | One member and the two witnesses are restored, and the other holder is silent |
+| Most ran on | none | 1 | | As for two members |
+| Most ran on | witnessed | 1 | | A witness confirms after it has answered |
+| Most ran on | both | any number | 10,523,695 | Safe |
+
+To repeat a row: `spin -DTWO_MEMBERS -DWITNESSED -DPROMISE -DRESTORES=3 -a start.pml && gcc -O2 -DSAFETY -DNOREDUCE -o pan pan.c && ./pan`.
+
+**Neither was built.**
+
+- *Two members* cannot be made safe. Its last counterexample is an ordinary restore of the whole fleet while one registrar is down, which leaves the same bytes as the power cut. It is the bug that this rule was made to end, with a registrar in the site's place.
+- *Most ran on* is safe, but only with both additions, and the model has a fixed list of followers. With that list no command could succeed while half the sites are stopped, not even the first publish of a new cluster. A list that nodes enter and leave needs its own proof, and I did not model it. It would also put a follower's sync into every commit. I guess over 400 lines.
+
+The model's first form let a follower get the denial after both members that held it had been restored, and so failed the built rule too. That needs a message which outlasts two restores, and the model now says that it leaves this out. The model also leaves out `--skip-silent` and the hand-back, which `DenialFaultsTest` covers.

@@ -1,5 +1,6 @@
 package com.lumendome.seats;
 
+import com.lumendome.testing.Spin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -55,28 +56,7 @@ class ModelTest {
   }
 
   private String search(String variant, String optimization) throws Exception {
-    String name = "seats.pml";
-    if (!shell("command -v spin && command -v gcc && echo found").contains("found")) {
-      String reason = "Skipping the seat model: install spin and gcc to check it.";
-      System.err.println(reason);
-      assumeTrue(false, reason);
-    }
-    try (InputStream model = ModelTest.class.getResourceAsStream("/" + name)) {
-      Files.copy(model, folder.resolve(name));
-    }
-    return shell(
-        "spin -D%s -a %s && gcc %s -w -DSAFETY -DNOREDUCE -o pan pan.c && ./pan -m4000000"
-            .formatted(variant, name, optimization));
+    return new Spin("seats.pml", folder).search(variant, optimization);
   }
 
-  private String shell(String command) throws IOException, InterruptedException {
-    Process process =
-        new ProcessBuilder("sh", "-c", command)
-            .directory(folder.toFile())
-            .redirectErrorStream(true)
-            .start();
-    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
-    process.waitFor();
-    return output;
-  }
 }

@@ -100,7 +100,7 @@ public final class ControlServer extends ThreadHost {
   }
 
   /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
-  private static Path folderOf(ClusterFile cluster, Member self) {
+  static Path folderOf(ClusterFile cluster, Member self) {
     Path usual = cluster.settings().data().resolve(self.id());
     return switch (self.role()) {
       case EDGE, TRACES -> cluster.dataFolder(self.id()).resolve("control");
@@ -157,14 +157,6 @@ public final class ControlServer extends ThreadHost {
     return node.client().post(to, path, body, timeoutMs);
   }
 
-  /** See {@link LogHost#isBlank}. Only the address's text counts, since a look-up could hang. */
-  public static boolean isBlank(ClusterFile cluster, String id) {
-    return cluster
-        .find(id)
-        .filter(node -> node.address().isOnThisMachine())
-        .filter(node -> Files.notExists(LogFile.fileIn(folderOf(cluster, node))))
-        .isPresent();
-  }
 
   @Override
   public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {

@@ -1,5 +1,7 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.control.wire.LogStanding;
+import java.util.Map;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
@@ -107,8 +109,8 @@ abstract class ThreadHost implements LogHost, AutoCloseable {
   }
 
   @Override
-  public boolean isBlank(String node) {
-    return ControlServer.isBlank(cluster.get(), node);
+  public boolean isBlank(String node, Map<String, LogStanding> answers) {
+    return new LocalFolders(cluster.get()).isBlank(node, answers);
   }
 
   @Override

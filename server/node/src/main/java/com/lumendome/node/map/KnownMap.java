@@ -1,5 +1,7 @@
 package com.lumendome.node.map;
 
+import com.lumendome.node.control.LocalFolders;
+import java.util.Map;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
@@ -126,7 +128,7 @@ public record KnownMap(
     return cluster.mapVersion() == 0
         && cluster.members().stream()
             .allMatch(
-                node -> node.address().isLoopback() && ControlServer.isBlank(cluster, node.id()))
+                node -> node.address().isLoopback() && new LocalFolders(cluster).isBlank(node.id(), Map.of()))
         && (folders == null
             || Stream.of(folders).noneMatch(folder -> new File(folder, "control/log").exists()));
   }

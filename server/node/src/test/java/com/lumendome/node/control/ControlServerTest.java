@@ -1,5 +1,8 @@
 package com.lumendome.node.control;
 
+import com.lumendome.node.control.history.LogPosition;
+import com.lumendome.node.control.wire.LogStanding;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -143,11 +146,26 @@ class ControlServerTest {
 
   @Test
   void onlyANodeOfThisMachineIsAnsweredForByItsFolder() throws IOException {
+    LogPosition some = new LogPosition("c", 1, 5, 5);
+    Map<String, LogStanding> empty = Map.of("registrar2", LogStanding.EMPTY);
+    Map<String, LogStanding> withCopy =
+        Map.of(
+            "registrar2",
+            new LogStanding(some, List.of(), false, 1, "", null, null, null, null, null));
     try (TestCluster cluster = new TestCluster(folder)) {
-      assertThat(ControlServer.isBlank(cluster.file, "s1")).isTrue();
+      LocalFolders near = new LocalFolders(cluster.file);
+      assertThat(near.isBlank("s1", empty)).isTrue();
+      assertThat(near.isBlank("s1", withCopy)).as("from a container").isFalse();
       Files.writeString(
           cluster.path, Files.readString(cluster.path).replace("127.0.0.1", "203.0.113.1"));
-      assertThat(ControlServer.isBlank(ClusterFile.read(cluster.path), "s1")).isFalse();
+      LocalFolders afar = new LocalFolders(ClusterFile.read(cluster.path));
+      assertThat(afar.isBlank("s1", empty)).isFalse();
+
+      // A member with another address turns out to share this disk.
+      FileUtils.touch(cluster.file.dataFolder("registrar2").resolve("control/log").toFile());
+      assertThat(afar.isBlank("s1", empty)).isTrue();
+      assertThat(afar.isBlank("s1", withCopy)).isFalse();
+      assertThat(afar.isBlank("traces1", withCopy)).isTrue();
     }
   }
 }

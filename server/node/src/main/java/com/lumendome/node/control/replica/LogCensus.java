@@ -66,16 +66,9 @@ record LogCensus(Map<String, LogStanding> answers) {
     return new LogCensus(some);
   }
 
-  /**
-   * The nodes that may hold a copy, and did not answer. A stopped node of this machine is answered
-   * for by its folder, unless a copy that is known to exist cannot be seen, as in a container.
-   */
+  /** The nodes that may hold a copy, and did not answer. */
   List<String> unheard(LogHost host) {
-    boolean seesFolders =
-        where(node -> node.last().index() > 0).answers.keySet().stream().noneMatch(host::isBlank);
-    return silentOf(host.everyNode()).stream()
-        .filter(node -> !(seesFolders && host.isBlank(node)))
-        .toList();
+    return silentOf(host.everyNode()).stream().filter(node -> !host.isBlank(node, answers)).toList();
   }
 
   int count() {

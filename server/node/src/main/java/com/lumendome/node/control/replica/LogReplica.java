@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.node.Background;
@@ -63,7 +64,7 @@ public abstract class LogReplica implements ControlLog {
    * others.
    */
   void noteFitIfClusterIsNew() {
-    if (index() == 0 && host.followers().stream().allMatch(host::isBlank)) {
+    if (index() == 0 && host.followers().stream().allMatch(node -> host.isBlank(node, Map.of()))) {
       noteFit();
     }
   }

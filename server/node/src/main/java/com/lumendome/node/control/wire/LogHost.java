@@ -1,5 +1,6 @@
 package com.lumendome.node.control.wire;
 
+import java.util.Map;
 import com.lumendome.node.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
@@ -50,8 +51,8 @@ public interface LogHost {
   /** Whether the operator has ever replaced the first group of registrars. */
   boolean groupWasChanged();
 
-  /** Whether that node belongs on this machine, and its folder here holds no copy of the log. */
-  boolean isBlank(String node);
+  /** Whether a silent node is known to have no copy of the log, given what the others say. */
+  boolean isBlank(String node, Map<String, LogStanding> answers);
 
   /** All other nodes that keep a copy. */
   List<String> followers();

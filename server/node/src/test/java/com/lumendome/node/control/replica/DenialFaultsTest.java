@@ -1,5 +1,8 @@
 package com.lumendome.node.control.replica;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.CatalogueChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
@@ -130,10 +133,10 @@ class DenialFaultsTest {
       }
     }
 
-    /** Sells a ticket, schedules a showing or names a key, to deny later. */
+    /** Sells a ticket, schedules a showing, publishes a show or names a key, to deny later. */
     private void offer() {
       String name = "n" + ++names;
-      switch (random.nextInt(4)) {
+      switch (random.nextInt(6)) {
         case 0 -> {
           Showing showing = new Showing(name, Digest.ZERO.toString(), 5_000, "o1", 0, true);
           if (commits(log -> Showings.schedule(log, showing, Instant.EPOCH))) {
@@ -141,6 +144,13 @@ class DenialFaultsTest {
           }
         }
         case 1 -> deniable.add(() -> drop(name));
+        case 2 -> {
+          String id = Digest.of(name.getBytes(UTF_8)).toString();
+          CatalogueChange.Copy copy = new CatalogueChange.Copy(id, name, 60, 1, Instant.EPOCH, id, null);
+          if (commits(new CatalogueChange.Sell(copy, false)::proposeTo)) {
+            deniable.add(() -> unpublish(id));
+          }
+        }
         default -> {
           if (world.isUp("o1")) {
             tickets.sell(name).ifPresent(ticket -> deniable.add(() -> revoke(name, ticket)));
@@ -169,6 +179,13 @@ class DenialFaultsTest {
       Predicate<ControlView> ends = copy -> copy.part(AccessState.KIND).keys().isDropped(key);
       if (commits(new AccessChange.KeysRetired(List.of(key), true)::proposeTo)) {
         confirm(new Confirmed("the drop of " + key, ends, ends));
+      }
+    }
+
+    private void unpublish(String id) {
+      Predicate<ControlView> ends = copy -> copy.part(ShowCatalogue.KIND).listing(id).unpublished();
+      if (commits(new CatalogueChange.Unpublish(id, List.of())::proposeTo)) {
+        confirm(new Confirmed("the unpublishing of " + id, ends, ends));
       }
     }
 

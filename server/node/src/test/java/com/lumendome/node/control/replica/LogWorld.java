@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.wire.LogStanding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -460,7 +461,7 @@ final class LogWorld {
     }
 
     @Override
-    public boolean isBlank(String node) {
+    public boolean isBlank(String node, Map<String, LogStanding> answers) {
       return oneMachine && (!disks.containsKey(node) || stateOnDisk(node).index() == 0);
     }
 
