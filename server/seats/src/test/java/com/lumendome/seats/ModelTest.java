@@ -1,13 +1,8 @@
 package com.lumendome.seats;
 
-import com.lumendome.testing.Spin;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
+import com.lumendome.testing.Spin;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,5 +53,4 @@ class ModelTest {
   private String search(String variant, String optimization) throws Exception {
     return new Spin("seats.pml", folder).search(variant, optimization);
   }
-
 }

@@ -12,7 +12,6 @@ import com.lumendome.node.control.replica.LogFollower;
 import com.lumendome.node.control.replica.LogMember;
 import com.lumendome.node.control.replica.LogReplica;
 import com.lumendome.node.control.wire.LogCall;
-import com.lumendome.node.control.wire.LogHost;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.http.Request;
@@ -22,7 +21,6 @@ import com.lumendome.node.map.MapFeed;
 import com.lumendome.node.map.MapFounder;
 import com.lumendome.node.map.MapState;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -156,7 +154,6 @@ public final class ControlServer extends ThreadHost {
   CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
     return node.client().post(to, path, body, timeoutMs);
   }
-
 
   @Override
   public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {

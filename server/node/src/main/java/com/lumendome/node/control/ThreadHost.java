@@ -1,7 +1,5 @@
 package com.lumendome.node.control;
 
-import com.lumendome.node.control.wire.LogStanding;
-import java.util.Map;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.config.ClusterFile;
@@ -9,11 +7,13 @@ import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
+import com.lumendome.node.control.wire.LogStanding;
 import com.lumendome.node.http.Json;
 import com.lumendome.node.keys.FirstRegistrars;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;

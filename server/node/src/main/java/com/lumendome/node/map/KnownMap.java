@@ -1,11 +1,9 @@
 package com.lumendome.node.map;
 
-import com.lumendome.node.control.LocalFolders;
-import java.util.Map;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.control.ControlServer;
+import com.lumendome.node.control.LocalFolders;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Privilege;
 import com.lumendome.node.ops.NodePoll;
@@ -16,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -128,7 +127,9 @@ public record KnownMap(
     return cluster.mapVersion() == 0
         && cluster.members().stream()
             .allMatch(
-                node -> node.address().isLoopback() && new LocalFolders(cluster).isBlank(node.id(), Map.of()))
+                node ->
+                    node.address().isLoopback()
+                        && new LocalFolders(cluster).isBlank(node.id(), Map.of()))
         && (folders == null
             || Stream.of(folders).noneMatch(folder -> new File(folder, "control/log").exists()));
   }

@@ -1,8 +1,5 @@
 package com.lumendome.node.control;
 
-import com.lumendome.node.control.history.LogPosition;
-import com.lumendome.node.control.wire.LogStanding;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,7 +8,9 @@ import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.history.LogPosition;
 import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.control.wire.LogStanding;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.keys.Keys;
@@ -22,6 +21,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -68,7 +68,9 @@ record LogCensus(Map<String, LogStanding> answers) {
 
   /** The nodes that may hold a copy, and did not answer. */
   List<String> unheard(LogHost host) {
-    return silentOf(host.everyNode()).stream().filter(node -> !host.isBlank(node, answers)).toList();
+    return silentOf(host.everyNode()).stream()
+        .filter(node -> !host.isBlank(node, answers))
+        .toList();
   }
 
   int count() {

@@ -1,6 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import java.util.Map;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.node.Background;
@@ -16,6 +15,7 @@ import com.lumendome.node.control.wire.LogCaller;
 import com.lumendome.node.control.wire.LogHost;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;

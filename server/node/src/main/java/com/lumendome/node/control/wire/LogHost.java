@@ -1,9 +1,9 @@
 package com.lumendome.node.control.wire;
 
-import java.util.Map;
 import com.lumendome.node.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

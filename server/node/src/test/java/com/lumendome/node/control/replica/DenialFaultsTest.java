@@ -1,17 +1,20 @@
 package com.lumendome.node.control.replica;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.lumendome.node.catalogue.ShowCatalogue;
-import com.lumendome.node.catalogue.CatalogueChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
+import com.lumendome.node.catalogue.CatalogueChange;
+import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.ControlView;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.Ancestry;
 import com.lumendome.node.control.history.ControlState;
 import com.lumendome.node.control.wire.LogCall;
+import com.lumendome.node.erasures.Ban;
+import com.lumendome.node.erasures.ErasureChange;
+import com.lumendome.node.erasures.Erasures;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
@@ -59,7 +62,15 @@ class DenialFaultsTest {
     LogWorld.playSeeds(30, seed -> new Story(seed, keys, counts).play());
     System.out.println(counts);
     if (Long.getLong("log.seed") == null) {
-      assertThat(counts).containsKeys("denials", "skips", "denials that came back");
+      assertThat(counts)
+          .containsKeys(
+              "revocation",
+              "cancel",
+              "drop",
+              "unpublishing",
+              "delete",
+              "skips",
+              "denials that came back");
     }
   }
 
@@ -133,10 +144,13 @@ class DenialFaultsTest {
       }
     }
 
-    /** Sells a ticket, schedules a showing, publishes a show or names a key, to deny later. */
+    /**
+     * Sells a ticket, schedules a showing, publishes a show or names a key or a viewer, to deny
+     * later.
+     */
     private void offer() {
       String name = "n" + ++names;
-      switch (random.nextInt(6)) {
+      switch (random.nextInt(7)) {
         case 0 -> {
           Showing showing = new Showing(name, Digest.ZERO.toString(), 5_000, "o1", 0, true);
           if (commits(log -> Showings.schedule(log, showing, Instant.EPOCH))) {
@@ -144,9 +158,11 @@ class DenialFaultsTest {
           }
         }
         case 1 -> deniable.add(() -> drop(name));
+        case 3 -> deniable.add(() -> ban(name));
         case 2 -> {
           String id = Digest.of(name.getBytes(UTF_8)).toString();
-          CatalogueChange.Copy copy = new CatalogueChange.Copy(id, name, 60, 1, Instant.EPOCH, id, null);
+          CatalogueChange.Copy copy =
+              new CatalogueChange.Copy(id, name, 60, 1, Instant.EPOCH, id, null);
           if (commits(new CatalogueChange.Sell(copy, false)::proposeTo)) {
             deniable.add(() -> unpublish(id));
           }
@@ -182,6 +198,14 @@ class DenialFaultsTest {
       }
     }
 
+    private void ban(String viewer) {
+      Ban ban = Ban.of(viewer, Digest.ZERO);
+      Predicate<ControlView> ends = copy -> Erasures.in(copy).has(ban);
+      if (commits(new ErasureChange.BanViewers(List.of(ban.key()), false)::proposeTo)) {
+        confirm(new Confirmed("the delete of " + viewer, ends, ends));
+      }
+    }
+
     private void unpublish(String id) {
       Predicate<ControlView> ends = copy -> copy.part(ShowCatalogue.KIND).listing(id).unpublished();
       if (commits(new CatalogueChange.Unpublish(id, List.of())::proposeTo)) {
@@ -206,6 +230,7 @@ class DenialFaultsTest {
 
     private void confirm(Confirmed denial) {
       count("denials", 1);
+      count(denial.name.split(" ", -1)[1], 1);
       confirmed.add(denial);
       owed.add(denial);
     }

@@ -1,6 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.wire.LogStanding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import com.lumendome.node.control.history.LogSnapshot;
 import com.lumendome.node.control.history.LoggedChange;
 import com.lumendome.node.control.wire.LogCall;
 import com.lumendome.node.control.wire.LogHost;
+import com.lumendome.node.control.wire.LogStanding;
 import com.lumendome.node.http.HttpError;
 import com.lumendome.node.showings.Showings;
 import java.io.IOException;
