@@ -42,6 +42,7 @@ Each sale also listed the folder and read the show's small files, and the catalo
 ## Wrong guesses
 
 - We expected to delete `made-from`, by letting the entry remember every film that had given a show. But a retagged file may be published twice before any cluster runs, so the copy must remember them too. What went is the logic that chose one film to state.
+- We first withheld a late folder until its check had ended. But a disk that is mounted late brings every show at once, and 1,000 of two hours are 50 million files. A show on sale is now withheld only once its check has found a gap.
 - We expected a refused twin to leave nothing. But its H.264 show may only be on its way, so it leaves a request, which the log skips until that is on sale.
 
 ## Handing back an unpublishing

@@ -49,10 +49,10 @@ final class ShowList {
 
   /** The newest first. Requests are committed first, unless the log is known to be silent. */
   List<Show> list(boolean logAnswers) {
-    if (storage.isBucket()) {
+    if (storage.isBucket() && stored.isInformed()) {
       firstLook.run();
     } else {
-      look(_ -> true);
+      look(_ -> !storage.isBucket());
     }
     if (logAnswers) {
       commitIfPossible();

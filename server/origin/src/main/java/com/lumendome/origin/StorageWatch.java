@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows an origin's storage, also while nobody asks for a show. A bucket bills a listing at
- * twelve times a read, so between listings it reads only the {@link LatestPublish}.
+ * twelve times a read, so it lists one only each minute, and when the catalogue or the {@link
+ * LatestPublish} has changed.
  */
 final class StorageWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
@@ -47,7 +48,7 @@ final class StorageWatch implements AutoCloseable {
   // The watcher's thread only.
   private long listDueUs = MachineLoop.nowUs();
   private String lastNews = "";
-  private long lastSerials;
+  private List<ShowEntry> lastCatalogue = List.of();
 
   StorageWatch(
       ShowStorage storage,
@@ -135,12 +136,12 @@ final class StorageWatch implements AutoCloseable {
 
   private void follow(long nowUs) throws IOException {
     boolean news = hasNews();
-    long serials = stored.catalogue().unpublished().stream().mapToLong(ShowEntry::serial).sum();
-    if (!storage.isBucket() || news || serials != lastSerials || nowUs >= listDueUs) {
+    List<ShowEntry> catalogue = stored.catalogue().all();
+    if (!storage.isBucket() || news || !catalogue.equals(lastCatalogue) || nowUs >= listDueUs) {
       listDueUs = nowUs;
       unpublisher.review(stored.look(_ -> news && !storage.isBucket()));
       listDueUs = nowUs + BUCKET_LISTING_PERIOD_US;
-      lastSerials = serials;
+      lastCatalogue = catalogue;
       firstScan.complete(true);
     }
     try {

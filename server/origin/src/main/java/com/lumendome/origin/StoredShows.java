@@ -132,14 +132,22 @@ final class StoredShows {
     return Optional.ofNullable(readings.get(folder));
   }
 
-  /** Sites may hold a show while the storage fails, so a read that fails withholds nothing. */
+  /**
+   * Sites may hold a show while the storage fails, so a read that fails withholds nothing. Nor does
+   * a long check that has found nothing wrong yet, since a disk that is mounted late brings a whole
+   * catalogue at once.
+   */
   boolean holds(ShowEntry show) {
     String folder = folderOf(show);
     Reading last = readings.get(folder);
+    boolean trusted =
+        storage.isBucket()
+            || fromTheStart.contains(folder)
+            || (last != null
+                && UnfinishedShow.BEING_CHECKED.equals(last.damage)
+                && !shortAt.containsKey(folder));
     return foldersOf(show.id()).contains(folder)
-        && ((last != null && last.whole != null)
-            || ((last == null || last.failed)
-                && (storage.isBucket() || fromTheStart.contains(folder))));
+        && (last == null ? trusted : last.whole != null || (last.failed && trusted));
   }
 
   /** Where the catalogue says, unless the show was copied from another storage under its name. */

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a commit puts a show on sale, and no documented way of copying exposes a part of one. */
 class HeldCopiesTest {
@@ -202,6 +203,35 @@ class HeldCopiesTest {
       await()
           .atMost(OriginRig.WAIT)
           .until(() -> rig.sell("origin1", "encore").show().equals(second));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aShowOnADiskThatIsMountedLateIsSoldDuringItsCheckUnlessThatHasFoundAGap(boolean hasGap)
+      throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path disk = folder.resolve("disk");
+      CatalogueChange.Copy copy = OriginRig.store(disk, "encore", 1);
+      rig.catalogue.commit(new CatalogueChange.Sell(copy, false));
+      rig.start("origin1", watched(rig.shows));
+      assertThat(rig.refusal("origin1", "encore").status()).isEqualTo(503);
+      if (hasGap) {
+        Files.delete(disk.resolve(copy.id() + "/1/5.pack"));
+      } else {
+        checkEnds = new CompletableFuture<>();
+      }
+
+      Files.move(disk.resolve(copy.id()), Files.createDirectories(rig.shows).resolve(copy.id()));
+      rig.origins.look("encore");
+      checkEnds = hasGap ? new CompletableFuture<>() : checkEnds;
+
+      assertThat(rig.origins.look("encore").unfinished())
+          .extracting(UnfinishedShow::damage)
+          .containsExactly(UnfinishedShow.BEING_CHECKED);
+      assertThat(rig.refusal("origin1", "encore") != null).isEqualTo(hasGap);
+    } finally {
+      checkEnds.complete(true);
     }
   }
 

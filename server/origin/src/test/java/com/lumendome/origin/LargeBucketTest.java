@@ -1,8 +1,10 @@
 package com.lumendome.origin;
 
+import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.http.HttpError;
 import java.io.IOException;
@@ -82,6 +84,19 @@ class LargeBucketTest {
       assertThat(rig.sell("origin1", id).show()).isEqualTo(id);
 
       assertThat(rig.origins.shows()).hasSize(1);
+    }
+  }
+
+  /** Its publisher has died right after the commit. */
+  @Test
+  void aCommitIsFollowedByAListing(@TempDir Path folder) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).isEmpty();
+
+      rig.catalogue.commit(new CatalogueChange.Sell(OriginRig.store(rig.shows, "encore", 1), true));
+
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") == null);
     }
   }
 
