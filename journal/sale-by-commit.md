@@ -32,6 +32,20 @@ Each sale also listed the folder and read the show's small files, and the catalo
 | | Names of the first listing, and later ones once their lengths are checked | **Chosen.** It keeps nothing on disk. A restart in the middle of such a copy still exposes it, which is why the manual names only `.incoming` |
 | Protecting a served folder | Make it read-only | Not built. Repairs and deletes would each have to undo it, and root ignores it |
 
+## What it gains
+
+One origin with 1,000 shows in its folder sold single tickets to 64 connections of `wrk`, for 6 s after a warm-up. The cluster and `wrk` shared three cores of a busy machine, so the CPU time is the better figure. Old and new ran in turn, three times each.
+
+| | 0.6.1 by id | 0.6.1 by title | Now by id | Now by title |
+|---|---|---|---|---|
+| Origin's CPU for an order, ms | 0.71, 1.29, 1.13 | 3.46, 4.75, 4.98 | 0.34, 0.27, 0.33 | 0.27, 0.22, 0.26 |
+| Orders a second | 2,206, 895, 1,341 | 603, 314, 404 | 3,222, 4,268, 3,307 | 3,672, 4,874, 3,722 |
+| p99, ms | 60, 150, 110 | 226, 460, 337 | 39, 32, 39 | 31, 25, 32 |
+
+A sale by id never listed the folder, so its gain is that of not reading the show's small files. The listing and the index of titles were not measured apart.
+
+The product lost only 154 lines, where we had hoped for 900. The old entries must still replay, and `--keep`, the hand-back and the upgrade's list are new.
+
 ## What it costs
 
 - A copy of a show that was committed needs `--keep` in another cluster.

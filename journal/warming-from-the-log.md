@@ -37,9 +37,14 @@ An order to replace stores the 32 most watched of the ordered shows. We first me
 
 A file that is too short is emptied at its next write, since its rows would otherwise point into the new bytes. That costs up to 32 s of a show. A file of 0.6.1 has no length, so the upgrade has each ordered show read and checked once, which writes it.
 
+## What it gains
+
+With 220 orders, a site warmed each show once and then fetched nothing in 20 s. In 0.6.1 it [never rested](bugs/many-warm-orders-never-rest.md). The product lost 268 lines, where we had hoped for 600: the edge's documented routes stay, and old orders must replay.
+
 ## What it costs
 
 - `warm` needs the control log.
+- A tool that knows an extent by the word `LDX1` must stop asking for it. A note behind the table would have kept the word, but lies in another page than the bits that it vouches for, and old files have no room for it.
 - The victim of `--replace` is the show that the fleet watched least, by reports that are minutes old, and no longer this site's.
 - A show is kept for 12 hours from when it was wanted, and not from when it arrived.
 - Only an order that comes while a site runs has every tile read. One that the site finds at its start is only refilled.

@@ -1,8 +1,8 @@
 package com.lumendome.origin;
 
-import static org.awaitility.Awaitility.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.ShowEntry;
