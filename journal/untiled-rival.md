@@ -1,0 +1,86 @@
+# The rival is one untiled stream
+
+**The problem.** On real video we published that the strongest rival needs 1.8 times our link. But that rival has our tiles, and so our key frame in every tile every second, our lack of B frames, and our base layer.
+A service would send one plain stream. Two independent model studies measured that with scripts of their own: one had us at 0.78 to 0.97 of its link, and the other had us lose on three films of four. The project could reproduce neither.
+
+**The result.** At 4K we need 0.90 of the plain stream's link, and more than all of it to match its worst 1% of frames. [The manual](../docs/results/quality.md#against-an-untiled-stream) has each film. Any remedy is now to be judged by that figure.
+
+## The films
+
+No camera's master could be had. These public films state no licence for their footage, so the project holds no frame of them.
+
+| Use | Film | On GitHub |
+|---|---|---|
+| Tuning | drive | `flimshaw/Valiant360`, `build/overpass-clip.mp4` (MIT) |
+| Tuning | church | `audiospace-360v2sa/AudioSpace-360V2SA.github.io` at `cffd8307`, `videos_gt/CBMUhxJC6TU_30.webm` |
+| Measuring | choir | the same, `fl-rc2-fb4Y_92.webm` |
+| Measuring | parade | the same, `aieThfuvmtY_274.webm` |
+| Measuring | orchestra | the same, `V_To4k9AJXc_20.webm` |
+| Measuring | fireworks | the same, `9X2wM6HD_og_943.webm` |
+| Measuring | club, a flat shot of moving beams | `LucasLombardo/drum-machine`, `src/assets/concert.mp4` |
+
+The spheres are about 1,920 pixels wide, and an enlarged one is soft and easy. So each film is a mosaic that fills 3840 x 1920 or 7680 x 3840:
+
+1. Scale a sphere to 2:1 at its own width, and leave the flat film at 1280 x 720. Number the frames at 30 a second.
+2. Take enough copies to cover the frame: 2 x 2 or 4 x 4, and 3 x 3 of the club. Each has 240 frames, or 120 of the drive, and their first frames are spread evenly over what the source has to spare.
+3. Counting copies from 0 by rows, mirror those with bit 0 of their number set, reverse those with bit 1 in time, and turn those with bit 2 upside down.
+4. Stack and crop them, keep the sound as stereo, and encode with x264 `-preset veryfast -crf 12`. That file is the master of both sides.
+
+A mosaic has no poles, and its detail is spread evenly, so a head finds something hard wherever it looks. The choir's source has only 852 rows, which is probably why a narrower stream wins there.
+
+## Tuning the rival
+
+This is `worst5_db` for 40 concert heads on the two tuning films, by an independent scorer in numpy, with two passes at 4.55 Mbps and a GOP of 4 s. Each row is one encoding. The rates came within 3%, but for the drive with x264's own tuning, which took 5.5% more.
+
+| x264 | church | drive | Core-seconds, church |
+|---|---|---|---|
+| `medium`, its own tuning | 38.71 | 33.61 | 53 |
+| `medium`, for PSNR | 39.30 | 35.48 | 45 |
+| the same, with a GOP of 1 s | 34.67 | 35.34 | 39 |
+| the same, with `qcomp` 0.8 | 39.07 | 35.43 | 49 |
+| the same, with 8 B frames placed by trellis | 39.48 | 35.51 | 69 |
+| **`slow`, for PSNR** | **39.42** | **35.81** | 55 |
+| the same, with up to 8 B frames | 39.42 | 35.82 | 53 |
+| the same, placed by trellis | 39.60 | 35.88 | 85 |
+| `veryslow`, for PSNR | 39.71 | 36.53 | 173 |
+
+`slow` is where the curve bends, and a search takes five to twelve encodings. **`veryslow` would take most of our lead on the choir and the orchestra.** It costs less CPU than our own `publish`, which took 260 core-seconds for the church, so a service could afford it.
+The GOP's row shows where our own bytes go: with a fixed camera, a key frame every second costs 4.6 dB, and with a moving one 0.1.
+
+AV1's rival has our tiles' preset, and was not tuned.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+|---|---|---|
+| How to hit the rate | Encode at even rate factors until two lie around it, and interpolate each cell's score in the logarithm of the rate. The cache then serves other links too | Two passes missed by up to 5.5%, which is half of what we claim, and ffmpeg 5.1 has none for SVT-AV1 |
+| The rate | 93% of a viewer's share, as a site sells, less the sound | With only framing taken off it would have 2.5% more |
+| The width | Eighths, downwards until the worst 5% stops rising, for the scored heads | A fixed width. The best was 3,360 for three of ten 4K cases, and differs by heads |
+| Its viewers | Scored from their traces, with no stall | Simulating it, which could only lower it |
+| SSIM | ffmpeg's filter on each cell, in the same run as PSNR | A place in the index, which would change the format. A scorer of our own |
+| The new measures | Only in `compare`, from a listener to each viewer's frames | In every report, which would cost real crowds a third table look-up for each frame |
+| A film in the simulator | A table of sizes and errors, repeated in memory | As before, a show of the whole length on disk for each title: 1 GB a minute, and a new encoding for each of seven recorded videos |
+
+## Checks
+
+| Of | Against | Difference |
+|---|---|---|
+| Each cell's PSNR of a stream of the drive | numpy | at most 0.004 dB |
+| Each cell's SSIM in its first second | numpy | at most 0.0000002 |
+| The mean of all cells | ffmpeg on whole frames | 37.1637 against 37.1639 dB; SSIM 0.97759 against 0.97763 |
+| `worst5_db`, and the same by solid angle | The independent scorer, on the nearest stream | 36.20 against 36.14, and 35.86 against 35.74. Its seconds are the film's, and ours straddle two |
+| Every tile's PSNR, decoded anew | The show's index | Under 0.05 dB. `compare` checks this each time, so both sides are held to the same frames |
+
+**ffmpeg 5.1's SSIM is wrong at some widths.** The test's cells of 16 pixels differed from a crop of the same place. With SSE4, a plane of 8 or 24 pixels gave other values than the plain code, and at 8 the same value for U and V.
+Cells of 320 and 640 pixels agree with the plain code. The measuring run now turns that path off. The first guess had been windows that span two cells.
+
+A model looked at one frame each of the orchestra and the club, enlarged. The stream and level 3 both lose the wood's and the seats' texture, and could hardly be told apart. The base layer is plainly worse than both: faces and bows smear.
+
+## What is still flattered
+
+- The stream: its sources were already compressed, it pays nothing for its buffer, and its worst frames are scored by their second's mean, though its B frames are coarser than its key frames.
+- The tiles: seams and pulses at key frames are not scored, decoders have no limit, and playheads are spread, which is 0.3 to 0.5 dB easier than aligned.
+
+## Measuring a remedy
+
+A change to the auction or the predictor needs only the simulations. For a change to the encoding, write the film's table from a prototype, and give it as `tiles`. A table cannot say that a tile needs an anchor, or that a base layer needs the seconds before it.
