@@ -1,9 +1,11 @@
 """Plans are read strictly, and drawn ones stay within what is promised."""
 
 import tempfile
+import time
 import unittest
 from itertools import pairwise
 from pathlib import Path
+from unittest.mock import Mock
 
 from conformance.campaign import plan, random_plan, series
 from conformance.campaign.faults import Faults
@@ -20,6 +22,14 @@ class PlansTest(unittest.TestCase):
         for one in plans:
             one.write(self.file)
             self.assertEqual(plan.read(self.file), one)
+
+    def test_a_command_that_outlasts_its_time_is_a_trouble(self) -> None:
+        deployment = Mock(lumen=lambda *_: time.sleep(0.1))
+        limits = [plan.Fault(0, "lumen", for_s=s, arguments=[str(s)]) for s in (0, 0.05, 60)]
+        faults = Faults(deployment, Mock(), Mock(faults=limits), Mock())
+        faults.apply()
+        self.assertEqual(["may take" in str(it) for it in faults.outcomes].count(True), 1)
+        self.assertIn("may take 0.05 s", str(faults.outcomes))
 
     def test_a_mistake_is_named(self) -> None:
         mistakes = {
