@@ -47,6 +47,12 @@ final class Admission {
    */
   private static final int MIN_UNSERVED = 100;
 
+  /** Up to this share of the rate, what is left refills every buffer within seconds. */
+  private static final double AMPLE_BASE_SHARE = 0.6;
+
+  /** So many viewers do not run short at once for their own links. */
+  private static final double MANY_UNSERVED = 0.25;
+
   /** A displaced viewer's old seat takes several times as long to lapse. */
   private static final long REVIEW_EVERY_US = 250_000;
 
@@ -67,6 +73,9 @@ final class Admission {
 
   /** It is cut off, so its viewers leave for a sibling that cannot tell it so. */
   private boolean parted;
+
+  /** In message bytes a second. It is infinite while the network has not lately been full. */
+  private double measuredRate = Double.POSITIVE_INFINITY;
 
   private int counted;
   private int stranded;
@@ -123,6 +132,11 @@ final class Admission {
     parted = !reaches && siblings.anyIsSilent();
   }
 
+  /** Takes what the network is found to carry, whatever the link is said to be. */
+  void measured(double bytesPerSecond) {
+    measuredRate = bytesPerSecond;
+  }
+
   boolean isParted() {
     return parted;
   }
@@ -139,7 +153,7 @@ final class Admission {
    */
   @Nullable AdmissionState admit(
       Session session, Need need, double rate, boolean draining, long nowUs) {
-    if (isOverworked()) {
+    if (isOverworked() || (isBehind() && hasAnotherSite(session.viewer, rate))) {
       return null;
     }
     AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
@@ -220,6 +234,26 @@ final class Admission {
             && unserved >= Math.max(MIN_UNSERVED, limits.places() / 2));
   }
 
+  /**
+   * Whether its base layers crowd its rate, and many of its viewers are running short. Those ask
+   * other sites for second copies, and the others' viewers ask this one. To send those would keep
+   * all of them short for good. See journal/overload-loops.md.
+   */
+  boolean isBehind() {
+    return baseRate > AMPLE_BASE_SHARE / Thresholds.MAX_BASE_SHARE * carriedBaseRate()
+        && unserved >= MANY_UNSERVED * roster.size();
+  }
+
+  /** The measure may be low, so it turns away nobody who has nowhere else to go. */
+  private boolean hasAnotherSite(String viewer, double rate) {
+    return watch.servedByWellSite(viewer)
+        || (baseRate + rate > measuredRate * Thresholds.MAX_BASE_SHARE && watch.placesForDisplaced());
+  }
+
+  private double carriedBaseRate() {
+    return Math.min(limits.baseRate(), measuredRate * Thresholds.MAX_BASE_SHARE);
+  }
+
   /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
   boolean hasPlaces(int viewers, double rate) {
     return !isOverworked()
@@ -246,7 +280,7 @@ final class Admission {
     if (cpu.full()) {
       return 0;
     }
-    int byRate = (int) Math.floor((limits.baseRate() - baseRate) / usualBaseRate);
+    int byRate = (int) Math.floor((carriedBaseRate() - baseRate) / usualBaseRate);
     return watch.anyInTrouble(siblings.ids()) ? byRate : Math.min(reserveLeft(), byRate);
   }
 

@@ -130,8 +130,8 @@ final class Arrivals {
     }
     if (place == null) {
       refuse(session, nowUs);
-      // To call all whom a want of CPU has kept out would bring that back at once.
-      if (draining || admission.isOverworked()) {
+      // To call all whom a shortage has kept out would bring that back at once.
+      if (draining || admission.isOverworked() || admission.isBehind()) {
         return;
       }
       if (held != null) {

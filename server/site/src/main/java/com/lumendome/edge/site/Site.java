@@ -528,6 +528,7 @@ public final class Site implements PeerMachine {
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
+    admission.measured(network.carriedBytesPerSecond());
     admission.review(nowUs);
     line.tick(nowUs);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);

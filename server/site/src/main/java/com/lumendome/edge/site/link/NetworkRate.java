@@ -196,6 +196,11 @@ public final class NetworkRate {
     return carriedBytesPerSecond * (1 + cubic * (cubic < 0 ? backOff : BACK_OFF));
   }
 
+  /** The same without the margin by which the site goes below it to drain the queue. */
+  public double carriedBytesPerSecond() {
+    return Math.max(carriedBytesPerSecond, bytesPerSecond());
+  }
+
   /** What is usual follows the paths down once they have been better for a while. */
   private boolean isWorseThanUsual(Tally tally) {
     meanQueuedShare += (tally.queuedShare() - meanQueuedShare) / MEAN_ROUNDS;

@@ -311,6 +311,11 @@ public final class NeighborWatch {
             && siblings.containsAll(where(site -> site.latest() != null)));
   }
 
+  /** Whether a neighbor that is well has places for displaced viewers. */
+  public boolean placesForDisplaced() {
+    return anyNeighbor(site -> site.well() && site.last != null && site.last.offer.places() > 0);
+  }
+
   /** Whether this site's own viewers have somewhere to go. */
   public boolean roomForDisplaced() {
     return anyNeighbor(site -> site.offers(room -> room != Room.NOBODY));
