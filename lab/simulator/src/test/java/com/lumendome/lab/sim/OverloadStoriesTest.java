@@ -25,12 +25,16 @@ class OverloadStoriesTest {
 
   @Test
   void twoSitesRecoverFromAnOutageOfTheirViewersNetwork() throws IOException {
-    assertRecovers("site_viewers: [20, 20]", each("15, do: isolate, for_s: 8, from: viewers", "s1", "s2"), 23);
+    assertRecovers(
+        "site_viewers: [20, 20]", each("15, do: isolate, for_s: 8, from: viewers", "s1", "s2"), 23);
   }
 
   @Test
   void soDoTwoMachinesOfOneSite() throws IOException {
-    assertRecovers("site_viewers: [20], site_edges: 2", each("15, do: isolate, for_s: 8, from: viewers", "s1"), 23);
+    assertRecovers(
+        "site_viewers: [20], site_edges: 2",
+        each("15, do: isolate, for_s: 8, from: viewers", "s1"),
+        23);
   }
 
   @Test

@@ -247,7 +247,8 @@ final class Admission {
   /** The measure may be low, so it turns away nobody who has nowhere else to go. */
   private boolean hasAnotherSite(String viewer, double rate) {
     return watch.servedByWellSite(viewer)
-        || (baseRate + rate > measuredRate * Thresholds.MAX_BASE_SHARE && watch.placesForDisplaced());
+        || (baseRate + rate > measuredRate * Thresholds.MAX_BASE_SHARE
+            && watch.placesForDisplaced());
   }
 
   private double carriedBaseRate() {
