@@ -109,6 +109,13 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The trace store {{ $labels.instance }} keeps telling players to try again."}
+      - alert: LumenSiteCannotSaveTraces
+        expr: |
+          lumen_site_upload_backlog > 10 + lumen_site_viewers / 2
+          or rate(lumen_site_uploads_total{outcome="deferred"}[2m]) > ignoring(outcome) rate(lumen_site_uploads_total{outcome="saved"}[2m])
+        for: 2m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} does not keep up with its viewers' head traces, or cannot reach the trace stores."}
       - alert: LumenDeleteUnfinished
         expr: lumen_viewings_erasing == 1 or lumen_viewings_deletes_unheard_seconds > 60 or lumen_traces_purge_failure == 1
         for: 15m

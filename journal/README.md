@@ -136,3 +136,4 @@ the fix, what was tried in vain, and its test.
 | [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
 | [A steady clock](steady-clock.md) | Three registrars' wall clocks set an origin's time, which then runs on the monotonic clock |
+| [Saving every trace](every-trace-saved.md) | An edge takes its whole audience's last chunks in half a second, and a player gives other sites a turn |

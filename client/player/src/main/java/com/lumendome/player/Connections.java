@@ -105,7 +105,7 @@ final class Connections {
 
   void dialSpare(String address, long nowUs) {
     Hello hello = opener.hello(0, Need.NEWCOMER, nowUs);
-    Set<Ability> abilities = EnumSet.of(Ability.STANDBY, Ability.HEDGE);
+    Set<Ability> abilities = EnumSet.of(Ability.STANDBY, Ability.HEDGE, Ability.UPLOAD);
     abilities.addAll(opener.abilities());
     open(address, hello.with(abilities), nowUs);
   }
@@ -207,7 +207,8 @@ final class Connections {
             Ability.REFUGES,
             Ability.QUEUE,
             Ability.CROWDED,
-            Ability.PADDING);
+            Ability.PADDING,
+            Ability.UPLOAD);
     abilities.addAll(opener.abilities());
     if (address.equals(home.get())) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));

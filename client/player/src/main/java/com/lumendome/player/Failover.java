@@ -196,7 +196,7 @@ final class Failover {
   }
 
   /** The site that has told the player of its rival is known to be well, so it comes first. */
-  Stream<String> sitesForLastUpload(long nowUs) {
+  Stream<String> sitesForUploads(long nowUs) {
     return Stream.concat(supersededAt.stream(), sites.ranked(it -> false, nowUs).stream());
   }
 

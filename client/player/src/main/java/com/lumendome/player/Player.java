@@ -57,6 +57,7 @@ public final class Player {
   private final Bidding bidding;
   private final Failover failover;
   private final TraceUploader uploader;
+  private final UploadRoute uploadRoute;
   private final ExperienceReporter reporter;
   private final Receiver receiver;
 
@@ -66,9 +67,6 @@ public final class Player {
 
   /** Null unless the player has yet to learn its home. */
   private @Nullable HomeSearch homeSearch;
-
-  /** Null unless another player of the viewer has stopped this one. */
-  private @Nullable LastUpload lastUpload;
 
   /** Until then it dials nobody, since a site has said that the ticket is not open yet. */
   private long earlyUntilUs = Long.MIN_VALUE;
@@ -99,6 +97,7 @@ public final class Player {
     this.bidding = new Bidding(predictor, clock, buffer, meter, config);
     this.failover = new Failover(config, new Opener(), deadline, random);
     this.uploader = new TraceUploader(random, listener);
+    this.uploadRoute = new UploadRoute(uploader, new Opener(), failover::sitesForUploads);
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);
     this.receiver =
         new Receiver(config, listener, buffer, partial, meter, bidding, failover, uploader);
@@ -145,10 +144,8 @@ public final class Player {
 
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
   public void tick(long nowUs) {
-    if (lastUpload != null) {
-      lastUpload.tick(nowUs);
-    }
     if (closed) {
+      uploadRoute.tick(null, List.of(), nowUs);
       return;
     }
     lag.tick(nowUs);
@@ -178,11 +175,11 @@ public final class Player {
       connection.delivered |= complete && connection.media != null;
       if (connection.equals(failover.playing())) {
         bidding.bidIfDue(connection, nowUs);
-        uploader.send(connection.socket, nowUs);
       } else if (connection.media != null) {
         bidding.wantIfDue(connection, nowUs);
       }
     }
+    uploadRoute.tick(failover.playing(), failover.all(), nowUs);
     reporter.tick(failover.playing(), receiver.moves(), leaving, nowUs);
     boolean still = clock.ended() || (clock.paused() && bufferedUs() > 0);
     failover.content(still && !leaving && uploader.pending() == 0);
@@ -191,8 +188,7 @@ public final class Player {
       reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
       close();
       if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
-        lastUpload = new LastUpload(failover.sitesForLastUpload(nowUs), uploader, new Opener());
-        lastUpload.tick(nowUs);
+        uploadRoute.lastRound(nowUs);
       }
       if (!leaving) {
         listener.failed(failure);
@@ -278,10 +274,7 @@ public final class Player {
 
   /** Whether sites have confirmed all that {@link #leave} has sent, or never will. */
   public boolean hasLeft() {
-    if (lastUpload != null) {
-      return lastUpload.isOver();
-    }
-    return closed || (uploader.pending() == 0 && reporter.isDone());
+    return closed ? !uploadRoute.isInLastRound() : uploader.pending() == 0 && reporter.isDone();
   }
 
   /** Holds the picture, and goes on to sharpen it. Also sends the rest of the trace. */
@@ -407,8 +400,8 @@ public final class Player {
 
   /** Takes a message, with the time at which its last byte arrived. */
   public void receive(Dialer.Connection socket, SiteMessage message, long nowUs) {
-    if (lastUpload != null) {
-      lastUpload.receive(socket, message, nowUs).ifPresent(chunk -> listener.saved(chunk, nowUs));
+    uploadRoute.receive(socket, message, nowUs).ifPresent(chunk -> listener.saved(chunk, nowUs));
+    if (closed) {
       tick(nowUs);
       return;
     }
@@ -452,8 +445,7 @@ public final class Player {
     } else if (homeSearch != null) {
       homeSearch.closed(socket);
       tick(nowUs);
-    } else if (lastUpload != null) {
-      lastUpload.closed(socket);
+    } else if (uploadRoute.closed(socket)) {
       tick(nowUs);
     }
   }
@@ -538,9 +530,7 @@ public final class Player {
 
   private void hangUp() {
     failover.close();
-    if (lastUpload != null) {
-      lastUpload.close();
-    }
+    uploadRoute.close();
     if (homeSearch != null) {
       homeSearch.close();
     }

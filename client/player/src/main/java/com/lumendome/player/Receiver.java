@@ -17,7 +17,6 @@ import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Piece;
 import com.lumendome.protocol.SiteMessage.Ready;
-import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.Refuges;
 import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
@@ -165,10 +164,6 @@ final class Receiver {
       media.sharp(piece, nowUs);
     } else if (message instanceof CrowdMap map) {
       bidding.crowdMap(map.segment(), map.map());
-    } else if (message instanceof Receipt receipt) {
-      if (uploader.receipt(receipt, nowUs)) {
-        listener.saved(receipt.chunk(), nowUs);
-      }
     }
   }
 

@@ -44,6 +44,7 @@ public record Report(
     FailoverTimes failover,
     SteeringTally.Figures steering,
     Map<String, ShowingTally.Figures> showings,
+    TraceTally.@Nullable Figures traces,
     @Nullable Map<String, Tally> promises,
     List<Share> distribution,
     List<Timeline.Point> timeline) {
@@ -106,6 +107,7 @@ public record Report(
         FailoverTimes.of(scores, facts.faults()),
         scores.steering().figures(),
         scores.showings(),
+        scores.traces().figures(),
         verdict == null ? null : verdict.promises(),
         distribution(all.quality().view()),
         scores.timeline().points());

@@ -26,6 +26,7 @@ public final class Scores {
   private List<Move> moves = new ArrayList<>();
   private List<Move> flights = new ArrayList<>();
   private List<ViewerFigures> viewers = new ArrayList<>();
+  private TraceTally traces = new TraceTally();
   private long dials;
 
   /** Adds up the scores that every process wrote into a run's folder. */
@@ -69,6 +70,10 @@ public final class Scores {
     return timeline;
   }
 
+  public TraceTally traces() {
+    return traces;
+  }
+
   public SteeringTally steering() {
     return steering;
   }
@@ -101,6 +106,7 @@ public final class Scores {
     other.showings.forEach((show, tally) -> showing(show).add(tally));
     timeline.add(other.timeline);
     steering.add(other.steering);
+    traces.add(other.traces);
     moves.addAll(other.moves);
     flights.addAll(other.flights);
     viewers.addAll(other.viewers);

@@ -149,6 +149,11 @@ record Summary(Report report) {
                         it.viewers(),
                         show,
                         100 * it.inStepShare())));
+    TraceTally.Figures traces = report.traces();
+    if (traces != null) {
+      text.append(cell("  Of %,d trace chunks", traces.chunks()));
+      text.append(cell(", %.2f%% were saved.\n", 100 * traces.savedShare()));
+    }
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));
     }

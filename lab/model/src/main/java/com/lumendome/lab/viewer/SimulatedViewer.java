@@ -1,6 +1,7 @@
 package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.SiteTally;
+import com.lumendome.lab.report.TraceTally;
 import com.lumendome.lab.scenario.Headset;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
@@ -71,6 +72,7 @@ public final class SimulatedViewer {
   private final EmulatedViewerLink link;
   private final Lull lull = new Lull();
   private final Player player;
+  private final TraceTally traces;
   private final long leaveUs;
 
   /** When frame 0 is due. Each headset has a phase of its own. */
@@ -91,6 +93,7 @@ public final class SimulatedViewer {
 
   private FrameListener frames = FrameListener.NONE;
   private Phase phase = Phase.WAITING;
+  private int savedChunks;
   private boolean takesLulls;
   private boolean paused;
   private @Nullable PlayerException failure;
@@ -126,6 +129,7 @@ public final class SimulatedViewer {
     predictor = role.predictor();
     witness = witnesses(stage, role, lull);
     link = new EmulatedViewerLink(stage, viewer, sockets, witness);
+    traces = stage.scores().traces();
     leaveUs = stage.scenario().leaveUs(viewer);
     SplittableRandom random =
         new SplittableRandom(stage.scenario().seed() << Integer.SIZE ^ role.player().hashCode());
@@ -322,6 +326,7 @@ public final class SimulatedViewer {
       frame++;
     } else {
       phase = Phase.GONE;
+      traces.left(savedChunks, player.uploadsPending() + player.stats().lostChunks());
       player.close();
       witness.left(leaveUs);
     }
@@ -395,6 +400,7 @@ public final class SimulatedViewer {
 
     @Override
     public void saved(Digest chunk, long nowUs) {
+      savedChunks++;
       witness.saved(chunk, nowUs);
     }
 

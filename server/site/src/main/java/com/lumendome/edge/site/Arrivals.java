@@ -19,8 +19,10 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a session from its hello to its first media, or refuses it. */
@@ -110,8 +112,8 @@ final class Arrivals {
   /** Turns a session back into a standby, on the same connection. */
   void rest(Session session, long nowUs) {
     roster.rest(session);
-    Set<Ability> abilities =
-        session.hedges ? Set.of(Ability.STANDBY, Ability.HEDGE) : Set.of(Ability.STANDBY);
+    Set<Ability> abilities = EnumSet.of(Ability.STANDBY);
+    Stream.of(Ability.HEDGE, Ability.UPLOAD).filter(session.hello::can).forEach(abilities::add);
     standbys.add(session.followedBy(session.hello.with(abilities), nowUs), nowUs);
   }
 

@@ -269,6 +269,15 @@ public final class Site implements PeerMachine {
         && bid.number() > session.bidNumber();
   }
 
+  public UploadCounts uploads() {
+    return traces.counts();
+  }
+
+  /** The viewers that it is meant for. */
+  public int size() {
+    return config.capacity();
+  }
+
   public int shardCount() {
     return shards.all().size();
   }

@@ -19,6 +19,8 @@ final class TraceDesk {
 
   private final TraceRelay relay;
   private final Consumer<Session> redial;
+  private long saved;
+  private long deferred;
 
   /** {@code redial} closes a connection so that its player opens another. */
   TraceDesk(TraceRelay relay, Consumer<Session> redial) {
@@ -50,6 +52,10 @@ final class TraceDesk {
         nowUs);
   }
 
+  UploadCounts counts() {
+    return new UploadCounts(saved, deferred, relay.waiting());
+  }
+
   /** Adds the maps of the coming segments that the viewer lacks and the relay has. */
   void addMaps(MediaSession stream, long nowUs) {
     if (nowUs - stream.mapsCheckedUs < MAPS_EVERY_US) {
@@ -70,7 +76,9 @@ final class TraceDesk {
   }
 
   /** A standby has no bursts for its receipts to go with. */
-  private static void answer(Session session, Receipt receipt) {
+  private void answer(Session session, Receipt receipt) {
+    saved += receipt.outcome() == Outcome.SAVED ? 1 : 0;
+    deferred += receipt.outcome() == Outcome.RETRY ? 1 : 0;
     if (!session.hello.can(Ability.STANDBY)) {
       session.outbox.addNotice(receipt);
     } else if (session.open()) {

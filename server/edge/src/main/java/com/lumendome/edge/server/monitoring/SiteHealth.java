@@ -2,6 +2,7 @@ package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.site.Fitness;
 import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.UploadCounts;
 import com.lumendome.node.Background;
 import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
@@ -28,6 +29,11 @@ public final class SiteHealth implements AutoCloseable {
   private static final String NEWS = "the news of revocations";
   private static final String CLOCK = "the clock for new tickets";
 
+  private static final String STORES = "the saving of head traces";
+
+  /** Players take their chunks elsewhere, so a site may not learn that the stores are back. */
+  private static final long UNSAVED_US = 120_000_000;
+
   /** The other nodes may be starting too. */
   private static final long START_US = 8_000_000;
 
@@ -40,6 +46,7 @@ public final class SiteHealth implements AutoCloseable {
       List<List<String>> unreachable,
       boolean othersMayDoBetter,
       List<String> silentSiblings,
+      UploadCounts uploads,
       long atUs) {}
 
   private final Node node;
@@ -50,6 +57,8 @@ public final class SiteHealth implements AutoCloseable {
   // The timer's.
   private final Map<String, Integer> badLooks = new HashMap<>();
   private boolean hasHadRegistrars;
+  private UploadCounts uploads = new UploadCounts(0, 0, 0);
+  private long unsavedUntilUs = Long.MIN_VALUE;
 
   /** For a site whose loop runs. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
@@ -67,6 +76,7 @@ public final class SiteHealth implements AutoCloseable {
                             site.unreachableRegistrars(nowUs),
                             site.othersMayDoBetter(),
                             site.silentSiblings(),
+                            site.uploads(),
                             nowUs))
                 .thenAccept(contact -> timer.execute(() -> look(contact))),
         1,
@@ -98,6 +108,7 @@ public final class SiteHealth implements AutoCloseable {
 
   private void look(Contact contact) {
     lookAtKeys();
+    lookAtUploads(contact.uploads(), contact.atUs());
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
     lookAtSiblings(contact.silentSiblings());
@@ -149,6 +160,19 @@ public final class SiteHealth implements AutoCloseable {
       node.parts()
           .isSilent(
               CLOCK, "it has heard no origin's clock since it started, and admits only passes");
+    }
+  }
+
+  /** It stays ready, since players save through another site. */
+  private void lookAtUploads(UploadCounts latest, long nowUs) {
+    if (latest.saved() > uploads.saved()) {
+      unsavedUntilUs = Long.MIN_VALUE;
+    } else if (latest.deferred() > uploads.deferred()) {
+      unsavedUntilUs = nowUs + UNSAVED_US;
+    }
+    uploads = latest;
+    if (failsLong(STORES, nowUs < unsavedUntilUs)) {
+      node.parts().fails(STORES, "no trace store has saved its viewers' latest chunks");
     }
   }
 

@@ -6,6 +6,7 @@ import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
+import com.lumendome.edge.site.UploadCounts;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.media.Digest;
@@ -13,6 +14,7 @@ import com.lumendome.node.MachineLoop;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +22,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,7 @@ final class Intake implements SiteInbox {
   private final ShardThreads shards;
   private final Runnable dropped;
   private final UploadTurns uploads; // the site's thread only
+  private volatile UploadCounts uploadCounts = new UploadCounts(0, 0, 0);
 
   /**
    * A queue that is emptied only as far as it was filled, so that a flood cannot hold up a tick.
@@ -86,7 +90,17 @@ final class Intake implements SiteInbox {
     this.shards = shards;
     this.outbox = outbox;
     dropped = meters.counter("lumen.edge.dropped.messages")::increment;
-    uploads = new UploadTurns(dropped);
+    uploads = new UploadTurns(site.size(), dropped);
+    meters.gauge("lumen.site.upload.backlog", this, it -> it.uploadCounts.waiting());
+    countUploads(meters, "saved", UploadCounts::saved);
+    countUploads(meters, "deferred", UploadCounts::deferred);
+  }
+
+  private void countUploads(
+      MeterRegistry meters, String outcome, ToLongFunction<UploadCounts> count) {
+    FunctionCounter.builder("lumen.site.uploads", this, it -> count.applyAsLong(it.uploadCounts))
+        .tag("outcome", outcome)
+        .register(meters);
   }
 
   /** On the site's thread. A connection's last messages come before its end. */
@@ -107,6 +121,9 @@ final class Intake implements SiteInbox {
   /** On the site's thread, once a tick. */
   void takeWaitingUploads() {
     uploads.tick(nowUs());
+    UploadCounts relayed = site.uploads();
+    uploadCounts =
+        new UploadCounts(relayed.saved(), relayed.deferred(), relayed.waiting() + uploads.size());
   }
 
   @Override

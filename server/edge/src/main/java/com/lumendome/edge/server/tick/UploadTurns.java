@@ -12,27 +12,34 @@ import java.util.function.LongConsumer;
  * those that send many hold up only their own. The site's thread only.
  */
 final class UploadTurns {
-  /** In kB, with each upload rounded up. A few times what a full site's players send. */
+  /** The least that a tick takes. In kB, with each upload rounded up. */
   static final int A_TICK = 48;
+
+  /** At a showing's end every viewer sends a last chunk, and soon leaves. */
+  private static final int TICKS_FOR_ALL_VIEWERS = 20;
 
   /** Twice what a player keeps in flight. It sends a lost one again. */
   static final int MAX_WAITING = 8;
 
   private final SequencedMap<Object, Queue<Waiting>> waiting = new LinkedHashMap<>();
   private final Runnable dropped;
+  private final int perTick;
   private int left;
+  private int size;
 
   private record Waiting(int cost, LongConsumer upload) {}
 
-  UploadTurns(Runnable dropped) {
+  UploadTurns(int viewers, Runnable dropped) {
+    perTick = Math.max(A_TICK, viewers / TICKS_FOR_ALL_VIEWERS);
     this.dropped = dropped;
   }
 
   /** Starts a tick, with the uploads that have waited. */
   void tick(long nowUs) {
-    for (left = A_TICK; left > 0 && !waiting.isEmpty(); ) {
+    for (left = perTick; left > 0 && !waiting.isEmpty(); ) {
       Map.Entry<Object, Queue<Waiting>> next = waiting.pollFirstEntry();
       Waiting first = next.getValue().remove();
+      size--;
       left -= first.cost();
       first.upload().accept(nowUs);
       if (!next.getValue().isEmpty()) {
@@ -51,12 +58,19 @@ final class UploadTurns {
     Queue<Waiting> own = waiting.computeIfAbsent(viewer, _ -> new ArrayDeque<>());
     if (own.size() < MAX_WAITING) {
       own.add(new Waiting(cost, upload));
+      size++;
     } else {
       dropped.run();
     }
   }
 
   void forget(Object viewer) {
-    waiting.remove(viewer);
+    Queue<Waiting> own = waiting.remove(viewer);
+    size -= own == null ? 0 : own.size();
+  }
+
+  /** How many uploads wait for their turn. */
+  int size() {
+    return size;
   }
 }

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 class UploadTurnsTest {
   private final List<String> taken = new ArrayList<>();
   private int dropped;
-  private final UploadTurns turns = new UploadTurns(() -> dropped++);
+  private final UploadTurns turns = new UploadTurns(51, () -> dropped++);
 
   @Test
   void aRushIsSpreadOverTicksAndHoldsUpALatecomerForOneTurnEach() {
@@ -34,6 +34,29 @@ class UploadTurnsTest {
       turns.add(viewer, 4_000, _ -> taken.add("large"), 0);
     }
     assertThat(taken).hasSize(UploadTurns.A_TICK / 4);
+  }
+
+  /** Each viewer sends a chunk every 5 s, which is 200 ticks. */
+  @Test
+  void aLargeEdgeKeepsUpWithItsViewers() {
+    UploadTurns large = new UploadTurns(16_000, () -> dropped++);
+    for (int tick = 0; tick < 2_000; tick++) {
+      large.tick(0);
+      for (int viewer = tick % 200; viewer < 19_200; viewer += 200) {
+        large.add(viewer, 815, _ -> taken.add("chunk"), 0);
+      }
+    }
+    assertThat(taken).hasSize(10 * 19_200);
+  }
+
+  @Test
+  void theBacklogCountsWhatWaitsForViewersThatAreStillHere() {
+    List.of("ann", "ann", "bob").forEach(this::upload);
+    assertThat(turns.size()).isEqualTo(3);
+    turns.forget("ann");
+    assertThat(turns.size()).isOne();
+    turns.tick(0);
+    assertThat(turns.size()).isZero();
   }
 
   private void upload(String viewer) {
