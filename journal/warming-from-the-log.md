@@ -24,7 +24,9 @@ A plan that may not look at the disk cannot say "a warm show keeps its room".
 
 The last could push out a warm show without `--replace`. So the command refuses such an order, by the sites' forecasts. A site that is silent at that moment goes by `--by` alone, and its list then says which show has no room.
 
-An order to replace stores the 32 most watched of the ordered shows. We first meant to keep one such ranking for the whole log. But then each new replacement would rank again the shows that an earlier one had pushed out, and fetch one back at the cost of a third. So the plan takes the orders to replace one after another, and each chooses only among the shows that are kept until then.
+An order to replace stores the 32 most watched of the ordered shows. We first took those from the popularity in the log. A test from outside then replaced the show that a viewer had just finished, since sites report only every three minutes, and lose what is unreported at a restart. So the command now asks the sites for their disks' own rankings, and adds those up.
+
+We also meant to keep one such ranking for the whole log. But then each new replacement would rank again the shows that an earlier one had pushed out, and fetch one back at the cost of a third. So the plan takes the orders to replace one after another, and each chooses only among the shows that are kept until then.
 
 ## What "whole" is
 
@@ -45,7 +47,7 @@ With 220 orders, a site warmed each show once and then fetched nothing in 20 s. 
 
 - `warm` needs the control log.
 - A tool that knows an extent by the word `LDX1` must stop asking for it. A note behind the table would have kept the word, but lies in another page than the bits that it vouches for, and old files have no room for it.
-- The victim of `--replace` is the show that the fleet watched least, by reports that are minutes old, and no longer this site's.
+- The victim of `--replace` is chosen once for all the sites of an order, when it is given.
 - A show is kept for 12 hours from when it was wanted, and not from when it arrived.
 - Only an order that comes while a site runs has every tile read. One that the site finds at its start is only refilled.
 

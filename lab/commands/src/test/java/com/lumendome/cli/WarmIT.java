@@ -521,6 +521,29 @@ class WarmIT {
     assertThat(Duration.ofNanos(System.nanoTime() - beganNs)).isGreaterThan(Duration.ofSeconds(9));
   }
 
+  /**
+   * Of two like shows that nobody has watched, a disk values the one that arrived last. By the log
+   * alone, the one that was ordered last would stay.
+   */
+  @Test
+  void anOrderToReplaceSparesTheShowThatTheSiteValuesMost() throws IOException {
+    start(5, "");
+    String first = publish("first", 10, 1);
+    String second = publish("second", 10, 1);
+    publish("third", 10, 1);
+    Path last = folder.resolve("shows/" + first + "/9/5.pack");
+    Path aside = Files.move(last, folder.resolve("aside"));
+    Files.createSymbolicLink(last, folder.resolve("later"));
+    lumen(0, "warm", "first", "--no-wait");
+    lumen(0, "warm", "second");
+    Files.move(aside, folder.resolve("later"));
+    await()
+        .atMost(WAIT.multipliedBy(2))
+        .until(() -> lumen(0, "warm").matches("(?s).*first +100%.*"));
+
+    assertThat(lumen(0, "warm", "third", "--replace")).contains("gives up show " + second);
+  }
+
   @Test
   void aRestartDoesNotRepeatAnOlderReplace() throws Exception {
     start(3, "");

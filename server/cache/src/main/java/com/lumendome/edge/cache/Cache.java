@@ -214,6 +214,11 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
     return ask(waiter -> machine.recheckDisk(shows, () -> waiter.done().accept(true)));
   }
 
+  /** See {@link CacheMachine#worthOnDiskMs}. */
+  public CompletableFuture<Double> worthOnDiskMs(Digest show) {
+    return ask(waiter -> waiter.done().accept(machine.worthOnDiskMs(show)));
+  }
+
   public void place(PlacementJob job) {
     thread.execute(() -> machine.place(job));
   }

@@ -122,6 +122,9 @@ public final class WarmCommand implements Callable<Integer> {
         }
         log.requirePastGate("warming");
         WarmOrder order = order(targets.toWarm(show), only.isEmpty() ? List.of() : specs);
+        if (replace) {
+          order = order.sparing(forecasts(cluster, sites, order).values());
+        }
         return give(order, forecasts(cluster, sites, order), log, client, sites)
             ? ExitStatus.OK
             : ExitStatus.FAILED;

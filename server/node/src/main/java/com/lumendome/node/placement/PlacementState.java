@@ -20,7 +20,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -38,9 +37,6 @@ public final class PlacementState implements ControlPart {
 
   /** More than a disk holds whole. The less watched are forgotten. */
   static final int MAX_WATCHED = 1_000;
-
-  /** More than a disk holds whole, as a rule. */
-  private static final int MAX_SPARED = 32;
 
   /** So that yesterday evening still counts, and last week hardly. */
   static final Duration HALF_LIFE = Duration.ofDays(2);
@@ -109,7 +105,7 @@ public final class PlacementState implements ControlPart {
     Contents now = contents;
     return now.orders.isEmpty()
         ? now.standing
-        : LabelledOrder.typed(now.orders).map(it -> taken(0, it, List.of())).toList();
+        : LabelledOrder.typed(now.orders).map(it -> taken(0, it)).toList();
   }
 
   /**
@@ -125,11 +121,11 @@ public final class PlacementState implements ControlPart {
     for (int i = 0; i < orders.size(); i++) {
       WarmOrder earlier = orders.get(i).order();
       if (order.repeats(earlier) && orders.get(i).serials().equals(serialsOf(order))) {
-        orders.set(i, taken(index, order.wantedBy(earlier.byMs()), orders));
+        orders.set(i, taken(index, order.wantedBy(earlier.byMs())));
         return List.copyOf(orders);
       }
     }
-    orders.add(taken(index, order, orders));
+    orders.add(taken(index, order));
     return List.copyOf(orders);
   }
 
@@ -172,7 +168,7 @@ public final class PlacementState implements ControlPart {
     contents =
         new Contents(
             List.of(),
-            LabelledOrder.typed(before.orders).map(it -> taken(index, it, List.of())).toList(),
+            LabelledOrder.typed(before.orders).map(it -> taken(index, it)).toList(),
             before.watched,
             before.fadedAtMs);
   }
@@ -193,18 +189,8 @@ public final class PlacementState implements ControlPart {
         before.fadedAtMs);
   }
 
-  private StandingOrder taken(long index, WarmOrder order, List<StandingOrder> earlier) {
-    Set<String> rivals =
-        order.replace()
-            ? earlier.stream()
-                .flatMap(it -> it.order().shows().stream())
-                .collect(Collectors.toSet())
-            : Set.of();
-    return new StandingOrder(
-        index,
-        order,
-        watched().stream().map(Watched::show).filter(rivals::contains).limit(MAX_SPARED).toList(),
-        serialsOf(order));
+  private StandingOrder taken(long index, WarmOrder order) {
+    return new StandingOrder(index, order, serialsOf(order));
   }
 
   private Map<String, Long> serialsOf(WarmOrder order) {

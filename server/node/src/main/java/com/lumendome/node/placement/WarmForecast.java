@@ -1,6 +1,7 @@
 package com.lumendome.node.placement;
 
 import com.lumendome.node.http.Json;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -11,13 +12,18 @@ import java.util.Set;
  * @param evicted the titles that would lose their room, although the order is not one to replace
  * @param unmet those that would have none when they are wanted
  * @param replaced the ids of the shows that it would replace
+ * @param mostWatched the ordered shows on its disks, in the order in which those would keep them
  */
 public record WarmForecast(
-    Map<String, String> noRoom, Set<String> evicted, Set<String> unmet, Set<String> replaced) {
+    Map<String, String> noRoom,
+    Set<String> evicted,
+    Set<String> unmet,
+    Set<String> replaced,
+    List<String> mostWatched) {
   /** A site answers a POST of a {@link WarmOrder} here, and changes nothing. */
   public static final String PATH = "/v1/warm-forecast";
 
   public WarmForecast {
-    Json.requirePresent(noRoom, evicted, unmet, replaced);
+    Json.requirePresent(noRoom, evicted, unmet, replaced, mostWatched);
   }
 }

@@ -4,7 +4,10 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.node.http.Json;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * One command's wish that sites hold whole shows. Times are on the wall clock, in ms since 1970.
@@ -17,6 +20,7 @@ import java.util.List;
  * @param byMs when the shows are wanted. The earliest goes first
  * @param mbps the most that each site fetches for all of them together, or 0 for no limit
  * @param replace whether it may take the room of the orders before it in the log
+ * @param spared the shows that are then the last to give way, the most watched first
  */
 public record WarmOrder(
     List<String> shows,
@@ -26,20 +30,63 @@ public record WarmOrder(
     long fromMs,
     long byMs,
     double mbps,
-    boolean replace) {
+    boolean replace,
+    List<String> spared) {
   /** A show that was wanted within this time may yet be shown. Last night's may go. */
   public static final Duration RECENT = Duration.ofHours(12);
 
   public static final double MAX_MBPS = 1_000_000;
 
+  /** More than a disk holds whole, as a rule. */
+  public static final int MAX_SPARED = 32;
+
   public WarmOrder {
-    Json.requirePresent(shows, edges, sites);
+    Json.requirePresent(shows, edges, sites, spared);
+    spared = spared.stream().limit(MAX_SPARED).toList();
     shows = shows.stream().map(show -> Digest.parse(show).toString()).distinct().toList();
     edges = List.copyOf(edges);
     sites = List.copyOf(sites);
     if (!(mbps >= 0 && mbps <= MAX_MBPS)) {
       throw new BadInputException("a warming's rate is at most 1,000,000 Mbps, and not negative");
     }
+  }
+
+  public WarmOrder(
+      List<String> shows,
+      List<String> edges,
+      List<String> sites,
+      long givenMs,
+      long fromMs,
+      long byMs,
+      double mbps,
+      boolean replace) {
+    this(shows, edges, sites, givenMs, fromMs, byMs, mbps, replace, List.of());
+  }
+
+  /**
+   * This order, sparing what these sites have seen watched most. Each site's ranking counts alike.
+   */
+  public WarmOrder sparing(Collection<WarmForecast> forecasts) {
+    Map<String, Integer> points = new TreeMap<>();
+    for (WarmForecast site : forecasts) {
+      site.mostWatched()
+          .forEach(
+              show ->
+                  points.merge(show, MAX_SPARED - site.mostWatched().indexOf(show), Integer::sum));
+    }
+    return new WarmOrder(
+        shows,
+        edges,
+        sites,
+        givenMs,
+        fromMs,
+        byMs,
+        mbps,
+        replace,
+        points.entrySet().stream()
+            .sorted(Map.Entry.<String, Integer>comparingByValue().reversed())
+            .map(Map.Entry::getKey)
+            .toList());
   }
 
   public boolean isFor(String edge, String site) {
@@ -52,7 +99,7 @@ public record WarmOrder(
   }
 
   public WarmOrder withShows(List<String> others) {
-    return new WarmOrder(others, edges, sites, givenMs, fromMs, byMs, mbps, replace);
+    return new WarmOrder(others, edges, sites, givenMs, fromMs, byMs, mbps, replace, spared);
   }
 
   /** Whether it only says again what that order did, perhaps with another rate. */
@@ -66,6 +113,6 @@ public record WarmOrder(
   }
 
   WarmOrder wantedBy(long otherByMs) {
-    return new WarmOrder(shows, edges, sites, givenMs, fromMs, otherByMs, mbps, replace);
+    return new WarmOrder(shows, edges, sites, givenMs, fromMs, otherByMs, mbps, replace, spared);
   }
 }

@@ -289,6 +289,11 @@ public final class CacheMachine implements TileSource, SiteCache {
     return disk.showBytes();
   }
 
+  /** See {@link DiskTier#worthMs}. */
+  public double worthOnDiskMs(Digest show) {
+    return disk.worthMs(show);
+  }
+
   /** See {@link DiskTier#heldShares}. */
   public Map<Digest, Double> heldShares() {
     return disk.heldShares();

@@ -20,9 +20,10 @@ record WarmOutlook(
   /** It bounds the work, and is months of nightly orders. */
   private static final int MAX_TURNS = 500;
 
-  WarmForecast of(WarmOrder order, long nowMs) {
+  WarmForecast of(WarmOrder order, long nowMs, List<String> mostWatched) {
     WarmForecast forecast =
-        new WarmForecast(new LinkedHashMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>());
+        new WarmForecast(
+            new LinkedHashMap<>(), new TreeSet<>(), new TreeSet<>(), new TreeSet<>(), mostWatched);
     long fromMs = Math.max(order.fromMs(), nowMs);
     WarmPlan whenWanted = planner.apply(after.at(Math.max(order.byMs(), fromMs)));
     order.shows().stream()

@@ -130,7 +130,7 @@ final class WarmPlan {
   }
 
   private void replaceWith(List<Claim> replacing) {
-    List<String> spared = replacing.getFirst().source().spared();
+    List<String> spared = replacing.getFirst().order().spared();
     List<Claim> earlier =
         kept.values().stream()
             .sorted(

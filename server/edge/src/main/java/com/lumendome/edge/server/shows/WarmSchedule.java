@@ -62,7 +62,7 @@ record WarmSchedule(List<Claim> claims) {
                 showing.startMs(),
                 0,
                 false);
-        StandingOrder source = new StandingOrder(0, order, List.of(), Map.of());
+        StandingOrder source = new StandingOrder(0, order, Map.of());
         order
             .shows()
             .forEach(

@@ -118,7 +118,17 @@ public final class Warmer {
     Map<String, OwnPart> parts = ownParts(shows);
     return new WarmOutlook(
             schedule(orders.orders(), nowMs, order.untilMs()), after, claims -> plan(claims, parts))
-        .of(order, nowMs);
+        .of(order, nowMs, order.replace() ? mostWatched(shows) : List.of());
+  }
+
+  private List<String> mostWatched(List<String> shows) {
+    return shows.stream()
+        .map(show -> Map.entry(show, Answers.await(cache.worthOnDiskMs(Digest.parse(show)))))
+        .filter(it -> Double.isFinite(it.getValue()))
+        .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+        .limit(WarmOrder.MAX_SPARED)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   private synchronized List<Digest> idle(List<String> shows) {

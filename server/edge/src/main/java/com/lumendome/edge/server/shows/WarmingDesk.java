@@ -53,8 +53,8 @@ record WarmingDesk(Warmer warmer, ControlLog log, String edge) {
     Optional<WarmProgress> known =
         progressOf(show).filter(it -> !WarmProgress.REPLACED.equals(it.hindrance()));
     if (known.isEmpty()) {
-      rivalsOf(order);
-      commit(() -> PlacementState.order(log, order));
+      WarmForecast forecast = requireRoom(order);
+      commit(() -> PlacementState.order(log, order.sparing(List.of(forecast))));
     }
     WarmProgress now =
         known
@@ -67,15 +67,21 @@ record WarmingDesk(Warmer warmer, ControlLog log, String edge) {
         now.isWhole() ? now.total() : Math.min(now.done(), now.total() - 1), now.total());
   }
 
-  /** The titles that would not fit beside it. Throws status 507 if it would not fit itself. */
+  /** The titles that would not fit beside it. */
   private List<String> rivalsOf(WarmOrder order) {
+    WarmForecast forecast = requireRoom(order);
+    return Stream.concat(forecast.evicted().stream(), forecast.unmet().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** Throws status 507 if it would not fit. */
+  private WarmForecast requireRoom(WarmOrder order) {
     WarmForecast forecast = warmer.foresee(order);
     if (!forecast.noRoom().isEmpty()) {
       throw new HttpError(507, String.join("; ", forecast.noRoom().values()));
     }
-    return Stream.concat(forecast.evicted().stream(), forecast.unmet().stream())
-        .distinct()
-        .toList();
+    return forecast;
   }
 
   /** Returns whether it was under way. */

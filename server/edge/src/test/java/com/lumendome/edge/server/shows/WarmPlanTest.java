@@ -15,11 +15,13 @@ import com.lumendome.node.placement.WarmOrder;
 import com.lumendome.node.showings.Showing;
 import com.lumendome.node.showings.Showings;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -33,6 +35,7 @@ class WarmPlanTest {
 
   private final MemoryLog log = new MemoryLog();
   private final Map<String, Long> sizes = new HashMap<>();
+  private final List<String> mostWatched = new ArrayList<>();
   private long nowMs = 1_000 * HOUR_MS;
 
   @Test
@@ -60,7 +63,7 @@ class WarmPlanTest {
     WarmOrder weekend = timed("weekend", 60, 0, 48, false);
 
     assertThat(foresee(weekend))
-        .isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of(), Set.of()));
+        .isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of(), Set.of(), List.of()));
     give(weekend);
 
     assertThat(List.of(kept(0), kept(1), kept(14), kept(15), kept(47)))
@@ -78,7 +81,8 @@ class WarmPlanTest {
 
     WarmForecast forecast = foresee(timed("soon", 60, 2, 3, false));
 
-    assertThat(forecast).isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of("late"), Set.of()));
+    assertThat(forecast)
+        .isEqualTo(new WarmForecast(Map.of(), Set.of(), Set.of("late"), Set.of(), List.of()));
     assertThat(foresee(timed("later", 60, 2, 13, false)).noRoom()).containsOnlyKeys(id("later"));
   }
 
@@ -124,6 +128,16 @@ class WarmPlanTest {
     give(order("third", 40, true));
 
     assertThat(kept(0)).containsExactly("third", "popular");
+  }
+
+  @Test
+  void theSitesRankTheShowsTogether() {
+    List<WarmForecast> sites =
+        Stream.of(List.of("a", "b", "c"), List.of("b", "c", "a"), List.of("b", "a"))
+            .map(ranking -> new WarmForecast(Map.of(), Set.of(), Set.of(), Set.of(), ranking))
+            .toList();
+
+    assertThat(order("new", 1, true).sparing(sites).spared()).containsExactly("b", "a", "c");
   }
 
   @Test
@@ -228,7 +242,7 @@ class WarmPlanTest {
   }
 
   private void give(WarmOrder order) {
-    PlacementState.order(log, order).join().orThrow();
+    PlacementState.order(log, order.sparing(List.of(foresee(order)))).join().orThrow();
     nowMs += HOUR_MS;
   }
 
@@ -256,7 +270,7 @@ class WarmPlanTest {
   }
 
   private void watch(String title) {
-    PlacementState.report(log, Map.of(Digest.parse(id(title)), 100L), nowMs).join().orThrow();
+    mostWatched.addFirst(id(title));
   }
 
   private String publish(String title, long bytes) {
@@ -292,7 +306,7 @@ class WarmPlanTest {
             scheduleOf(state.orders()),
             scheduleOf(state.with(log.index() + 1, order)),
             this::planOf)
-        .of(order, nowMs);
+        .of(order, nowMs, mostWatched);
   }
 
   private WarmSchedule scheduleOf(List<StandingOrder> orders) {

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,6 +188,13 @@ public final class DiskLedger {
 
   double rankMs(ExtentName name) {
     return orderOf(name).rankMs(name);
+  }
+
+  /** Of each of the show's extents of sharp tiles. The least is evicted first. */
+  DoubleStream worthsMs(Digest show) {
+    return extentsOf(show).stream()
+        .mapToDouble(it -> sharp.worthMs(it.name()))
+        .filter(Double::isFinite);
   }
 
   void promote(ExtentName name, long nowMs) {

@@ -255,6 +255,14 @@ public final class DiskTier {
     return sums;
   }
 
+  /** The mean worth of a show's sharp tiles in the {@link EvictionOrder}, which is a time. */
+  public double worthMs(Digest show) {
+    return answering().stream()
+        .flatMapToDouble(disk -> disk.ledger().worthsMs(show))
+        .average()
+        .orElse(Double.NEGATIVE_INFINITY);
+  }
+
   /** The share of each show's base layer that was there a second ago. Any thread may ask. */
   public Map<Digest, Double> heldShares() {
     return heldShares;

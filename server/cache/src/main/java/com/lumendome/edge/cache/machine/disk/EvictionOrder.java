@@ -57,6 +57,12 @@ public final class EvictionOrder<K> {
     return place != null ? place.rankMs : absentRanksMs.getOrDefault(key, Double.NEGATIVE_INFINITY);
   }
 
+  /** What orders a present extent: its rank, less what its size costs. */
+  double worthMs(K key) {
+    Place<K> place = places.get(key);
+    return place != null ? place.worthMs : Double.NEGATIVE_INFINITY;
+  }
+
   /** Makes it present, with at least this rank. */
   public void add(K key, long bytes, double leastRankMs) {
     double rankMs = Math.max(leastRankMs, rankMs(key));

@@ -333,6 +333,25 @@ class DiskTierTest {
   }
 
   @Test
+  void pinnedShowsKeepTheirViewingsThroughARestart() {
+    DiskTier tier = start(100 * STRETCH_BYTES);
+    Catalog watched = show("watched", 32);
+    Catalog idle = show("idle", 32);
+    pin(tier, watched, idle);
+    warm(tier, watched);
+    warm(tier, idle);
+    assertThat(tier.worthMs(watched.manifest().id()))
+        .isLessThan(tier.worthMs(idle.manifest().id()));
+
+    play(tier, watched);
+    tier = start(100 * STRETCH_BYTES);
+    pin(tier, watched, idle);
+
+    assertThat(tier.worthMs(watched.manifest().id()))
+        .isGreaterThan(tier.worthMs(idle.manifest().id()));
+  }
+
+  @Test
   void aPinnedShowGoesToTheDiskThatHasRoom() {
     drives.add(new Drive());
     DiskTier tier = start(STRETCH_BYTES * 33 / 10);
