@@ -1,14 +1,19 @@
 package com.lumendome.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.node.config.ClusterFile;
+import com.lumendome.node.config.Member;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.http.Json;
 import com.lumendome.sample.Watch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +22,6 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
@@ -30,28 +34,74 @@ class ReleasedFoldersIT {
   private List<String> clock;
 
   @Test
-  void release020() throws Throwable {
+  void release020() throws Exception {
     open("0.2.0");
   }
 
   @Test
-  void release040() throws Throwable {
+  void release040() throws Exception {
     open("0.4.0");
   }
 
   @Test
-  void release050() throws Throwable {
+  void release050() throws Exception {
     open("0.5.0");
   }
 
   @Test
-  void release060() throws Throwable {
+  void release060() throws Exception {
     open("0.6.0");
   }
 
   @Test
-  void release061() throws Throwable {
+  void release061() throws Exception {
     open("0.6.1");
+  }
+
+  /** As if {@code upgrade finish} had died right after its first entry. */
+  static final class PassGate {
+    private PassGate() {}
+
+    static void main(String[] args) {
+      try (ControlClient log = new ControlClient(ClusterFile.read(Path.of(args[0])))) {
+        FormatGate.pass(log).join().orThrow();
+      }
+      System.exit(0);
+    }
+  }
+
+  @Test
+  void anUpgradeFreezesChangesAndCanBeFinishedAfterItWasCutShort() throws Exception {
+    unpack("0.6.1");
+    Path file = folder.resolve("cluster.yaml");
+    List<String> nodes = ClusterFile.read(file).members().stream().map(Member::id).toList();
+    // With its nodes named, 'up' leaves the upgrade to the operator.
+    try (LiveCluster cluster = new LiveCluster(folder, start("up", nodes.toArray(String[]::new)))) {
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .untilAsserted(() -> assertThat(lumen("status")).contains("upgrade is not finished"));
+      assertThat(lumen("upgrade finish", "--dry-run")).contains("Nothing was changed");
+      lumen("ticket", "encore", "gil");
+      List<Launched> frozen =
+          List.of(
+              start("unpublish", "encore"),
+              start("traces delete", "--viewer", "ann"),
+              start("showing schedule", "encore", "--in-s=900"),
+              start("warm", "encore"),
+              start("map apply"));
+      for (Launched command : frozen) {
+        assertThat(command.exitsWith(3)).contains("lumen upgrade finish");
+      }
+
+      List<String> cutShort = new ArrayList<>(clock);
+      cutShort.addAll(Launched.java(PassGate.class, file));
+      Launched.start(new ProcessBuilder(cutShort), folder).exitsWith(0);
+      assertThat(lumen("upgrade finish")).contains("is finished");
+
+      assertThat(lumen("status")).doesNotContain("upgrade is not finished");
+      exportsWhatItDid("after");
+      ticketsAreJudgedAsTheyWere(cluster);
+    }
   }
 
   private void unpack(String release) throws Exception {
@@ -69,16 +119,18 @@ class ReleasedFoldersIT {
             "FAKETIME_FORCE_MONOTONIC_FIX=0");
   }
 
-  private void open(String release) throws Throwable {
+  private void open(String release) throws Exception {
     unpack(release);
+    if (release.compareTo("0.6.0") >= 0) {
+      // So the show can play only from the site's cache.
+      Path show = folder.resolve("shows").resolve(text("encore.id"));
+      PathUtils.deleteDirectory(show.resolve("0"));
+      PathUtils.deleteDirectory(show.resolve("1"));
+    }
     try (LiveCluster cluster = up()) {
       assertThat(lumen("shows")).contains(text("encore.id"));
       exportsWhatItDid("first");
-      if (release.compareTo("0.6.0") >= 0) {
-        withOnlyTheSitesCache(() -> ticketsAreJudgedAsTheyWere(cluster));
-      } else {
-        ticketsAreJudgedAsTheyWere(cluster);
-      }
+      ticketsAreJudgedAsTheyWere(cluster);
       if (release.compareTo("0.4.0") >= 0) {
         assertThat(lumen("shows")).doesNotContain(text("gone.id"));
         viewingsAreKept();
@@ -151,21 +203,6 @@ class ReleasedFoldersIT {
     assertThat(records(lumen("viewings", "--viewer", "bob", "--json"))).isEmpty();
   }
 
-  /** Hides the origins' segments meanwhile. */
-  private void withOnlyTheSitesCache(Executable playing) throws Throwable {
-    JsonNode site =
-        Json.MAPPER.readTree(lumen("status", "--json").replaceAll("(?m)^lumen: .*", "")).get("s1");
-    assertThat(site.findValue("fetched_bytes").longValue()).isZero();
-    Path show = folder.resolve("shows").resolve(text("encore.id"));
-    for (String segment : List.of("0", "1")) {
-      Files.move(show.resolve(segment), folder.resolve(segment));
-    }
-    playing.execute();
-    for (String segment : List.of("0", "1")) {
-      Files.move(folder.resolve(segment), show.resolve(segment));
-    }
-  }
-
   /** The backup has bob's trace and the show that is gone. Only the delete log knows better. */
   private void theBackupRestoresAllThatWasNotDeletedSince() throws Exception {
     ClusterFile file = ClusterFile.read(folder.resolve("cluster.yaml"));
@@ -173,7 +210,9 @@ class ReleasedFoldersIT {
       PathUtils.deleteDirectory(file.dataFolder(store));
     }
     try (LiveCluster _ = up()) {
-      lumen("traces restore", "backup");
+      // An old backup cannot prove that it is older than the show's delete, and says so.
+      assertThat(start("traces restore", "backup").exitsWith(3))
+          .contains(text("gone.id") + " was left out");
       exportsWhatItDid("restored");
     }
   }
