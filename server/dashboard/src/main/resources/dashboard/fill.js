@@ -6,8 +6,7 @@ import { percent, rate } from './format.js';
 export function addSiteFill(sites) {
   for (const machines of Map.groupBy(sites, ({ place }) => place.site).values()) {
     const sum = name => machines.reduce((total, { fill }) => total + (fill?.[name] ?? 0), 0);
-    const told = machines.every(({ fill }) => !fill || fill.in_rate != null);
-    for (const site of machines) site.siteFill = site.fill && told ? { inRate: sum('in_rate'), outRate: sum('out_rate') } : null;
+    for (const site of machines) site.siteFill = site.fill ? { inRate: sum('in_rate'), outRate: sum('out_rate') } : null;
   }
 }
 

@@ -12,8 +12,7 @@ import tools.jackson.databind.JsonNode;
  *
  * @param viewers those that play here. One that is still trying may be at several sites
  * @param trying those that have yet to play
- * @param linkRate its part of the link, over the same second as what is booked. An edge of version
- *     0.6.0 says only what it has now
+ * @param linkRate its part of the link, over the same second as what is booked
  * @param clearingMs the longest clearing of the last second, if there was one with viewers
  * @param gaze how many viewers look at each tile
  * @param levels each tile's mean level, over the viewers that see it
@@ -58,7 +57,7 @@ record Figures(
         detail.required("price").doubleValue(),
         viewers > 0 && clearing.isNumber() ? clearing.doubleValue() : null,
         detail.required("base_misses").longValue(),
-        FillWatch.Totals.of(detail, !siblings.isEmpty()),
+        FillWatch.Totals.of(detail),
         Json.MAPPER.treeToValue(gaze, int[].class),
         Json.MAPPER.treeToValue(levels, float[].class));
   }

@@ -14,11 +14,9 @@ final class FillWatch {
    * Bytes since the edge started.
    *
    * @param inBackground the part of those fetched for which nobody was waiting
-   * @param link null for an edge of version 0.6.0 in a site of several machines, which cannot say
    */
-  record Totals(
-      long fetched, long inBackground, long toSites, long toViewers, @Nullable LinkBytes link) {
-    static Totals of(JsonNode detail, boolean hasSiblings) {
+  record Totals(long fetched, long inBackground, long toSites, long toViewers, LinkBytes link) {
+    static Totals of(JsonNode detail) {
       JsonNode fill = detail.path("fill");
       long fetched = detail.path("fetched_bytes").asLong(0);
       long toSites = fill.path("sent_to_sites_bytes").asLong(0);
@@ -31,7 +29,7 @@ final class FillWatch {
           fill.path("background_bytes").asLong(0),
           toSites,
           detail.path("sent_bytes").asLong(0),
-          hasSiblings && !fill.has("link_in_bytes") ? null : link);
+          link);
     }
   }
 
@@ -39,12 +37,12 @@ final class FillWatch {
   record LinkBytes(long in, long out) {}
 
   /**
-   * In bytes a second over the link, if the edge says.
+   * In bytes a second over the link.
    *
    * @param hits the share of what viewers and sites were sent that took no fetch; null if they got
    *     nothing
    */
-  record Rates(@Nullable Double inRate, @Nullable Double outRate, @Nullable Double hits) {}
+  record Rates(double inRate, double outRate, @Nullable Double hits) {}
 
   private record Count(long atMs, Totals totals) {}
 
@@ -75,9 +73,7 @@ final class FillWatch {
     long missed = fetched - (to.inBackground - from.inBackground);
     long sent = to.toViewers - from.toViewers + to.toSites - from.toSites;
     Double hits = sent > 0 ? Math.clamp(1 - (double) missed / sent, 0, 1) : null;
-    return from.link == null || to.link == null
-        ? new Rates(null, null, hits)
-        : new Rates(
-            (to.link.in - from.link.in) / seconds, (to.link.out - from.link.out) / seconds, hits);
+    return new Rates(
+        (to.link.in - from.link.in) / seconds, (to.link.out - from.link.out) / seconds, hits);
   }
 }

@@ -8,7 +8,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -16,7 +15,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Holds back the first report of a viewer who comes from another site, until other sites have said
@@ -41,9 +39,9 @@ final class HeldReports {
    * By the viewing's id, as {@link LastReports#handOver} gives them.
    *
    * @param adjacent those whose total is of the very last report before
-   * @param uptimeMs how far back the site remembers; null from release 0.5.0
+   * @param uptimeMs how far back the site remembers
    */
-  record Answer(Map<Long, Experience> totals, Set<Long> adjacent, @Nullable Long uptimeMs) {
+  record Answer(Map<Long, Experience> totals, Set<Long> adjacent, long uptimeMs) {
     Answer {
       Json.requirePresent(totals, adjacent);
       totals.values().forEach(Json::requirePresent);
@@ -150,7 +148,7 @@ final class HeldReports {
           Answer answer = Json.read(body.join(), Answer.class);
           claims.replaceAll((id, it) -> it.after(answer.totals().getOrDefault(id, it.counted())));
           open.keySet().removeAll(answer.adjacent());
-          rememberedMs = Math.min(rememberedMs, Objects.requireNonNullElse(answer.uptimeMs(), 0L));
+          rememberedMs = Math.min(rememberedMs, answer.uptimeMs());
         } catch (CompletionException | CancellationException | BadInputException down) {
           metSilence = true;
         }

@@ -13,9 +13,7 @@ import java.util.Optional;
  *     late try could come after the log has forgotten the id
  */
 public record ChangeId(long id, long after) {
-  /**
-   * For a request's path. A node of release 0.6.0 ignores it there, and would refuse it in a body.
-   */
+  /** For a request's path. */
   public String asQuery() {
     return "?change=" + id + "&after=" + after;
   }

@@ -88,7 +88,13 @@ public final class ControlClient implements Proposer, AutoCloseable {
 
   /** As {@link ControlView#requirePastGate}, for a command that has changed nothing yet. */
   public void requirePastGate(String what) {
-    view().requirePastGate(what);
+    ControlView state;
+    try {
+      state = view();
+    } catch (LogUnavailableException e) {
+      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+    }
+    state.requirePastGate(what);
   }
 
   /**

@@ -42,9 +42,9 @@ public final class MapClient {
 
   /** The log's maps, past the gate. It waits for the first, which a registrar founds at once. */
   public static MapState.Editions committed(ControlClient log) throws IOException {
+    log.requirePastGate("work on the map");
     for (int look = 0; look < FOUNDING_LOOKS; look++) {
       ControlView state = log.view(MapState.KIND);
-      state.requirePastGate("work on the map");
       if (MapState.in(state).latest().isWhole()) {
         return MapState.in(state);
       }

@@ -61,9 +61,7 @@ public final class AccessRoutes {
     this.log = log;
     node.routes()
         .get(SUMMARY_PATH, Access.OPERATOR, _ -> summary(informed.getAsBoolean(), clocks))
-        .post(CONFIRM_PATH, Access.OPERATOR, request -> confirm(request.json(Commit.class)))
-        .post("/v1/access", Access.OPERATOR, _ -> refuseOldCommand())
-        .post("/v1/access/{kind}", Access.OPERATOR, _ -> refuseOldCommand());
+        .post(CONFIRM_PATH, Access.OPERATOR, request -> confirm(request.json(Commit.class)));
   }
 
   /** The function ends the connections, and counts them, by which a misspelt name shows. */
@@ -82,13 +80,6 @@ public final class AccessRoutes {
   /** Tells the operator which ticket key an origin signs with, so that it is not retired. */
   public void reportSigningKeyWith(Supplier<@Nullable String> keyId) {
     signsWith = keyId;
-  }
-
-  /** A change from a command of 0.5.0 has no place in the log, so it ends no new ticket. */
-  private static Response refuseOldCommand() {
-    throw new HttpError(
-        409,
-        "it has been upgraded, and does not obey this; repeat it with the new version's lumen");
   }
 
   private Response summary(boolean informed, ClockExchange clocks) {

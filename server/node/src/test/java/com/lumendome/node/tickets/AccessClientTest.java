@@ -1,7 +1,6 @@
 package com.lumendome.node.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.node.Node;
@@ -16,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,24 +52,11 @@ class AccessClientTest {
 
   /** A bare node lacks the route, just as one of version 0.5.0 does. */
   @Test
-  void aNodeOfTheEarlierReleaseIsNamed() throws IOException {
+  void aNodeThatRefusesToConfirmIsNamed() throws IOException {
     try (TestCluster cluster = new TestCluster(folder)) {
       cluster.start("s2");
 
-      assertThat(confirm(cluster).inDoubt()).containsExactly("s2: it has not been upgraded yet");
-    }
-  }
-
-  @Test
-  void aCommandOfTheEarlierReleaseIsToldToUseTheNewOne() throws IOException {
-    try (TestCluster cluster = new TestCluster(folder);
-        OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
-      new NodeAccess(cluster.start("origin1"), new MemoryLog());
-
-      for (String path : List.of("/v1/access", "/v1/access/by-show")) {
-        assertThatThrownBy(() -> operator.post("origin1", path, Map.of(), Object.class))
-            .hasMessageContaining("repeat it with the new version");
-      }
+      assertThat(confirm(cluster).inDoubt()).containsExactly("s2: no such path");
     }
   }
 
