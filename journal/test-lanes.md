@@ -65,9 +65,10 @@ At first 20 of 54 stories differed, most by one tick. The causes were in the com
 |---|---|
 | One pool for everything that judges no deadline | A test on real sockets would again depend on its neighbors, and would see 32 cores in place of two |
 | Two jobs to each pair of cores | A cluster needs both cores while it starts, which is when most waits run out |
-| **Logic at idle priority on the wiring's cores** | Chosen. The kernel takes the core from it at once, so the wiring meets the conditions that it had. The timed tests run first, and logic never gets their cores |
+| Logic at idle priority on the wiring's cores | Built in 7efbb966, and taken out. See below |
+| **One core and the quick compiler for brief logic** | Chosen. Every job keeps cores of its own |
 
-Idle priority starves a test if something else fills the machine. So a run uses it only when its own jobs must wait for cores.
+**Wrong guess.** The kernel takes a core from an idle-priority job at once, so the wiring should have met the conditions that it had. But in the one whole run, with every core busy, `BothCodecsIT` took 197 s for its usual 122 and `ObjectStoreIT` 163 for 103, and two publishes passed their 180 s. The virtual cores probably share physical ones, so the unused half is not free. And the longest logic starved: `TrialsTest` was still running after 580 s, where it takes 130. Other work at idle priority ran beside it, so the run does not show what an empty machine would do. A suite whose time-outs depend on that is not steady.
 
 ## The class-data archive
 

@@ -22,10 +22,6 @@ record Job(
     return output.resolve("log.txt");
   }
 
-  TestKind kind() {
-    return isLinter() ? TestKind.WIRING : tests.getFirst().kind();
-  }
-
   boolean isLinter() {
     return tests.isEmpty();
   }

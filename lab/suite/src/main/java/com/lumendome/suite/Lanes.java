@@ -1,7 +1,6 @@
 package com.lumendome.suite;
 
-import static java.util.Comparator.comparing;
-import static java.util.Comparator.reverseOrder;
+import static java.util.Comparator.comparingDouble;
 import static java.util.stream.Collectors.joining;
 
 import java.io.File;
@@ -10,21 +9,18 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
- * Runs jobs side by side, the longest of each kind first. Each has a lane: a network and a process
- * group that no other job shares, and the cores that its kind needs. So a test meets the same
- * conditions on any size of machine. Logic has no cores of its own. Where jobs must wait for cores,
- * it runs at idle priority on those of the wiring, which leaves over half of their time unused.
+ * Runs jobs side by side, the longest first. Each has a lane: cores, a network and a process group
+ * that no other job shares. So a test meets the same conditions on any size of machine.
  */
 final class Lanes {
   private record Lane(Job job, List<Integer> cores, Process process, long startNs) {}
@@ -43,28 +39,20 @@ final class Lanes {
   /** Runs every job, whatever becomes of the others. */
   List<Outcome> run(List<Job> jobs, Consumer<Outcome> progress)
       throws IOException, InterruptedException {
-    List<Job> inOrder =
-        jobs.stream()
-            .sorted(comparing(Job::kind).thenComparing(Job::seconds, reverseOrder()))
-            .toList();
-    Queue<Job> waiting = new ArrayDeque<>(inOrder.stream().filter(job -> job.cores() > 0).toList());
-    Queue<Job> logic = new ArrayDeque<>(inOrder.stream().filter(job -> job.cores() == 0).toList());
-    List<Integer> free = new ArrayList<>(host.cores());
-    Collections.rotate(free, (int) ProcessHandle.current().pid()); // Two runs may share a machine.
-    boolean crowded = waiting.stream().mapToInt(this::width).sum() > free.size();
+    Queue<Job> waiting =
+        new ArrayDeque<>(jobs.stream().sorted(comparingDouble(Job::seconds).reversed()).toList());
+    TreeSet<Integer> free = new TreeSet<>(host.cores());
     List<Outcome> outcomes = new ArrayList<>();
     while (outcomes.size() < jobs.size()) {
       while (!waiting.isEmpty() && width(waiting.element()) <= free.size()) {
-        List<Integer> taken = free.subList(0, width(waiting.element()));
-        start(waiting.remove(), List.copyOf(taken), false);
-        taken.clear();
-      }
-      if (waiting.isEmpty() || waiting.element().kind() != TestKind.TIMED) {
-        startLogic(logic, free.size(), crowded);
+        Job job = waiting.remove();
+        List<Integer> cores = free.stream().limit(width(job)).toList();
+        cores.forEach(free::remove);
+        start(job, cores);
       }
       Lane lane = ended.take();
       clear(lane);
-      free.addAll(lane.job().cores() > 0 ? lane.cores() : List.of());
+      free.addAll(lane.cores());
       double seconds = (System.nanoTime() - lane.startNs()) / 1e9;
       outcomes.add(
           Outcome.read(
@@ -79,20 +67,6 @@ final class Lanes {
     running.forEach(this::clear);
   }
 
-  /** One for each free core, and at idle priority one for each lane of wiring too. */
-  private void startLogic(Queue<Job> logic, int freeCores, boolean idle) throws IOException {
-    List<Integer> untimed = new ArrayList<>(host.cores());
-    lanesOf(TestKind.TIMED).forEach(lane -> untimed.removeAll(lane.cores()));
-    long most = freeCores + (idle ? lanesOf(TestKind.WIRING).count() : 0);
-    while (!logic.isEmpty() && lanesOf(TestKind.LOGIC).count() < most) {
-      start(logic.remove(), untimed, idle);
-    }
-  }
-
-  private Stream<Lane> lanesOf(TestKind kind) {
-    return running.stream().filter(lane -> lane.job().kind() == kind);
-  }
-
   private int width(Job job) {
     return Math.min(job.cores(), host.cores().size());
   }
@@ -101,15 +75,12 @@ final class Lanes {
     return patienceS + Math.round(3 * job.seconds());
   }
 
-  private void start(Job job, List<Integer> cores, boolean idle) throws IOException {
+  private void start(Job job, List<Integer> cores) throws IOException {
     // timeout makes the process group. Its first signal has each JVM print its threads.
     List<String> command =
         new ArrayList<>(List.of("timeout", "--signal=QUIT", "--kill-after=3", "" + limitS(job)));
     command.addAll(
         List.of("taskset", "-c", cores.stream().map(String::valueOf).collect(joining(","))));
-    if (idle) {
-      command.addAll(List.of("chrt", "--idle", "0"));
-    }
     if (!job.command().getFirst().equals("mvn")) { // Maven may have to download a linter.
       command.addAll(host.ownNetwork());
     }

@@ -1,5 +1,6 @@
 package com.lumendome.suite;
 
+import static java.util.Comparator.naturalOrder;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
@@ -15,6 +16,9 @@ import java.util.stream.Stream;
 final class Planner {
   /** A longer class is split, so that no lane is still busy when the others have finished. */
   private static final double LONGEST_PART_S = 90;
+
+  /** Longer logic repays the optimizing compiler, and a second core for it. */
+  private static final double BRIEF_S = 5;
 
   /** Halves the CPU that a node takes to start, which is most of what a test's node ever does. */
   private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
@@ -47,7 +51,7 @@ final class Planner {
 
   /**
    * Archives the classes of {@code lumen.jar}, which saves a quarter of the CPU that each later JVM
-   * takes to start. It counts as long, so that it comes before the wiring.
+   * takes to start. It counts as long, so that it comes first.
    */
   Job classArchiver() {
     String script =
@@ -106,6 +110,10 @@ final class Planner {
   private Job job(TestModule module, List<TestMethod> tests) throws IOException {
     String name = tests.getFirst().type().getSimpleName();
     Path folder = folder(name);
+    double seconds = timings.setUpSeconds(tests.getFirst()) + seconds(tests);
+    TestKind kind = tests.stream().map(TestMethod::kind).min(naturalOrder()).orElseThrow();
+    boolean brief = kind == TestKind.LOGIC && seconds <= BRIEF_S;
+    int cores = brief ? kind.cores : Math.max(kind.cores, TestKind.WIRING.cores);
     List<String> command = new ArrayList<>();
     // A JVM that finds no archive, or one for another class path, starts as usual.
     String nodeOptions =
@@ -114,17 +122,13 @@ final class Planner {
     command.addAll(
         tests.getFirst().startsProcesses()
             ? List.of("env", "LUMEN_JAVA_OPTS=" + nodeOptions, JAVA, QUICK_START)
-            : List.of(JAVA));
+            : brief ? List.of(JAVA, QUICK_START) : List.of(JAVA));
     command.addAll(
         List.of(
             "-enableassertions",
             "-Xmx3g",
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow"));
-    int cores = tests.stream().mapToInt(test -> test.kind().cores).max().orElseThrow();
-    if (cores == 0) { // It may run on any core, and must not size its pools by that.
-      command.add("-XX:ActiveProcessorCount=2");
-    }
     command.addAll(javaOptions);
     command.addAll(List.of("--class-path", withJunitConsole(module.classPath())));
     command.addAll(
@@ -137,7 +141,6 @@ final class Planner {
             "--reports-dir=" + folder));
     TestModule.JUNIT_SETTINGS.forEach((key, value) -> command.add("--config=" + key + "=" + value));
     tests.forEach(test -> command.add("--select-unique-id=" + test.id()));
-    double seconds = timings.setUpSeconds(tests.getFirst()) + seconds(tests);
     return new Job(name, module.folder(), command, folder, cores, seconds, tests);
   }
 

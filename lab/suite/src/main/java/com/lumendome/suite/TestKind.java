@@ -8,8 +8,8 @@ enum TestKind {
   /** It waits for real sockets, threads or processes. Two cores, as on the smallest machine. */
   WIRING(2),
 
-  /** It never waits for real time, so it can do with the CPU that the others leave. */
-  LOGIC(0);
+  /** It never waits for real time, so one core only makes it slower. */
+  LOGIC(1);
 
   /** How many it has to itself. */
   final int cores;

@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -115,32 +114,13 @@ class SuiteTest {
   }
 
   @Test
-  void logicRunsAtIdlePriorityAndNeverOnTheCoresOfATimedTest() throws IOException {
-    String note =
-        """
-        { @Test void notes() throws Exception {
-          String script = "echo $(date +%s%N) $(sleep 1; date +%s%N) $(chrt -p $$ | grep -o 'SCHED_[A-Z]*')"
-              + " $(taskset -p $$ | grep -o '[0-9a-f]*$') > " + getClass().getName();
-          new ProcessBuilder("sh", "-c", script).start().waitFor();
-        } }""";
-    compile("@Tag(\"alone\") class Timed " + note);
-    compile("@Tag(\"logic\") class Logic " + note);
-    for (int lane = 0; lane <= Runtime.getRuntime().availableProcessors() / 2; lane++) {
-      compile("class Wiring" + lane + " { @Test void good() {} }");
-    }
+  void briefLogicGetsOneCoreAndWiringTwo() throws IOException {
+    String hasCores =
+        "{ @Test void has() { Assertions.assertEquals(%d, Runtime.getRuntime().availableProcessors()); } }";
+    compile("@Tag(\"logic\") class A " + hasCores.formatted(1));
+    compile("class B " + hasCores.formatted(2));
 
-    run(0, "m");
-
-    List<String> timed = List.of(Files.readString(root.resolve("m/Timed")).strip().split(" ", -1));
-    List<String> logic = List.of(Files.readString(root.resolve("m/Logic")).strip().split(" ", -1));
-    assertThat(logic.get(2)).isEqualTo("SCHED_IDLE");
-    boolean later = Long.parseLong(logic.get(0)) > Long.parseLong(timed.get(1));
-    assertThat(
-            later
-                || new BigInteger(logic.get(3), 16).and(new BigInteger(timed.get(3), 16)).signum()
-                    == 0)
-        .as("%s beside %s", logic, timed)
-        .isTrue();
+    assertThat(run(0, "m")).endsWith("\n2 passed, 0 failed\n");
   }
 
   @Test
