@@ -85,7 +85,9 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
       Remnant down = new Remnant(own.id(), own.title(), own.withdrawn());
       ShowEntry theirs = present.listing(own.id());
       String show = "'%s' (%s)".formatted(Excerpt.of(own.title()), own.id());
-      if (own.unpublished() && present.isLost(down)) {
+      // One that a restored log took by its id alone names no copy that could be missed here.
+      boolean sawNoCopy = own.withdrawn().isEmpty() && own.serial() >= theirs.serial();
+      if (own.unpublished() && (present.isLost(down) || (sawNoCopy && theirs.sellable()))) {
         if (!present.wasPublishedSince(down)) {
           lost.add(new Repeat(Json.write(new LostUnpublish(down, own.serial()))));
         } else if (theirs.sellable()) {

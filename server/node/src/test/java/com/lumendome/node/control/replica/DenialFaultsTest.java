@@ -1,5 +1,6 @@
 package com.lumendome.node.control.replica;
 
+import com.lumendome.node.control.LostChanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -206,11 +207,19 @@ class DenialFaultsTest {
       }
     }
 
+    /** If a restore had lost its publish, a copy that has that needs the operator's word. */
     private void unpublish(String id) {
       Predicate<ControlView> ends = copy -> copy.part(ShowCatalogue.KIND).listing(id).unpublished();
-      if (commits(new CatalogueChange.Unpublish(id, List.of())::proposeTo)) {
-        confirm(new Confirmed("the unpublishing of " + id, ends, ends));
+      Predicate<ControlView> asks =
+          copy -> copy.part(LostChanges.KIND).all().stream().anyMatch(it -> it.contains("unpublish FILE " + id));
+      if (commits(new CatalogueChange.Unpublish(id, List.of())::proposeTo) && reads("o1")) {
+        boolean sawPublish = !world.log("o1").part(ShowCatalogue.KIND).listing(id).withdrawn().isEmpty();
+        confirm(new Confirmed("the unpublishing of " + id, ends, sawPublish ? ends : ends.or(asks)));
       }
+    }
+
+    private boolean reads(String id) {
+      return world.finish(world.log(id).read().handle((_, failure) -> failure == null));
     }
 
     /** A copy that never had the showing lacks it too, so the entry itself is looked for. */
@@ -345,7 +354,7 @@ class DenialFaultsTest {
       for (String site : SITES) {
         if (world.isUp(site)
             && world.log(site).health().hearsLeader()
-            && world.finish(world.log(site).read().handle((_, failure) -> failure == null))) {
+            && reads(site)) {
           assertThat(owed)
               .as("out of force at %s", site)
               .allMatch(denial -> skipped.contains(denial) || denial.holdsAt.test(world.log(site)));
