@@ -260,6 +260,12 @@ class DenialFaultsTest {
     /** They start in any order, and half the time one node is down meanwhile. */
     private void restart(List<String> ids, Consumer<List<String>> harm) {
       harm.accept(ids);
+      if (nodes().stream().allMatch(id -> world.stateOnDisk(id).index() == 0)) {
+        // With every copy gone they found another cluster, which refuses this one's backups.
+        confirmed.clear();
+        backups.clear();
+        backups.add(world.backUp(nodes()));
+      }
       List<String> order = new ArrayList<>(ids);
       Collections.shuffle(order, random);
       if (random.nextBoolean()) {
