@@ -33,7 +33,3 @@ I tried to let sites refuse the tickets of any key that the log calls retired, a
 A key that 0.6.1 dropped in a cluster with two series has no note, and is not in that file. Only key files from before that drop revive it.
 
 The record of sales that a restore may have lost was four kinds of false expiry dates. It is now one typed entry for each origin and generation, with the same answers in the old tests' stories.
-
-## A slow `revoke`
-
-The command read the cluster's map before it committed, which took 2 s and more when registrars were silent. It needs only the first group, which is in the file, so it now commits first.

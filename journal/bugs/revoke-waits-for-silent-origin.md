@@ -7,8 +7,12 @@
 **Cause.** Before they committed, both commands asked every origin whether it still ran 0.5.0, and waited 2 s for a silent one. Two of the four were committed together, 2.8 s after an origin had lost power, which fits that wait.
 The other two began before that, on cores that ran the viewers up to 1.1 s late. Nothing here helps them.
 
-**Fix.** The question is gone, since no cluster is upgraded from 0.5.0 while it runs. `unpublish` still asks the origins for their copies first.
+**Fix.** The question is gone, since no cluster is upgraded from 0.5.0 while it runs. In 0.6.1 `unpublish` still asked the origins for their copies first, and waited 4 s for a silent one.
 
-**Cost.** None.
+**Fix in 0.7.0.** `unpublish` waits 0.5 s for that look, and then commits the versions that are on sale. What the look finds later goes in a second commit. `revoke` no longer reads the map before its commit either.
+
+**What no code can change.** The 10 s include the start of the command's JVM, so a machine that is short of CPU can still miss them.
+
+**Cost.** If a version goes on sale between the commit and the end of the look, `unpublish` exits with 3 and says to repeat it.
 
 **Test.** `RevokeFirstTest`. It replaces the test of the refusal in `FullAnswersTest`.

@@ -1,5 +1,11 @@
 package com.lumendome.cli;
 
+import com.lumendome.origin.OriginServer;
+import com.lumendome.node.http.HttpError;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.catalogue.ShowEntry;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.control.ControlClient;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +28,32 @@ class RevokeFirstTest {
         bare.start();
         assertThat(club.lumen(3, "revoke", "--viewer=ann"))
             .contains("not confirmed by origin2", "the change is committed");
+      }
+    }
+  }
+
+  @Test
+  void anUnpublishingIsCommittedWhileAnOriginIsStillSilent(@TempDir Path folder)
+      throws IOException {
+    try (InProcessCluster club = InProcessCluster.madeByInit(folder, 1)) {
+      club.start("registrar1", "registrar2", "origin1");
+      soon(() -> club.lumen(0, "publish", "encore", "--seconds=1"));
+
+      try (Node slow = new Node(club.file(), "origin2", Role.ORIGIN);
+          ControlClient log = new ControlClient(club.cluster())) {
+        slow.routes()
+            .post(
+                OriginServer.LOOK_PATH,
+                Access.OPERATOR,
+                _ -> {
+                  soon(
+                      () ->
+                          assertThat(log.view(ShowCatalogue.KIND).part(ShowCatalogue.KIND).all())
+                              .allMatch(ShowEntry::unpublished));
+                  throw new HttpError(503, "it answered after the commit");
+                });
+        slow.start();
+        assertThat(club.lumen(3, "unpublish", "encore")).contains("it answered after the commit");
       }
     }
   }

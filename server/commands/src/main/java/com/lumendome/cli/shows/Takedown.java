@@ -17,12 +17,7 @@ public record Takedown(String show, List<ShowEntry> versions) {
         versions.stream().map(it -> new Remnant(it.id(), it.title(), List.of()));
     Stream<Remnant> stored =
         unfinished.stream()
-            .filter(
-                copy ->
-                    !show.isEmpty()
-                        && (copy.title().equals(show)
-                            || copy.id().equalsIgnoreCase(show)
-                            || versions.stream().anyMatch(it -> it.id().equals(copy.id()))))
+            .filter(this::concerns)
             .map(
                 copy ->
                     new Remnant(
@@ -33,5 +28,16 @@ public record Takedown(String show, List<ShowEntry> versions) {
         show,
         Stream.concat(stored, known.filter(it -> !it.title().equals(show))).distinct().toList(),
         Instant.now());
+  }
+
+  boolean hasVersionOnSale() {
+    return versions.stream().anyMatch(ShowEntry::sellable);
+  }
+
+  boolean concerns(UnfinishedShow copy) {
+    return !show.isEmpty()
+        && (copy.title().equals(show)
+            || copy.id().equalsIgnoreCase(show)
+            || versions.stream().anyMatch(it -> it.id().equals(copy.id())));
   }
 }

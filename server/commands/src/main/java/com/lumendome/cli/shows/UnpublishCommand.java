@@ -1,5 +1,9 @@
 package com.lumendome.cli.shows;
 
+import java.util.concurrent.TimeUnit;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -30,10 +34,11 @@ import picocli.CommandLine.Spec;
     name = "unpublish",
     description = "Takes a show down everywhere: ends its viewings, and deletes its files.")
 public final class UnpublishCommand implements Callable<Integer> {
-  /**
-   * Viewers watch on while a silent origin is waited for, so its look at the storage has only this.
-   */
+  /** For an origin's look at its storage. */
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Viewers watch on until the commit, so that waits only this long for the look. */
+  private static final int PROMPT_LOOK_MS = 500;
 
   /** An origin takes up to 14 s for its storage and its disk. The show is down at once. */
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(15);
@@ -49,17 +54,20 @@ public final class UnpublishCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  private boolean publishedMeanwhile;
+
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.readOrLastGood();
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
-      OriginClient.Sightings look = new OriginClient(cluster, quick).look(show);
       log.requirePastGate("unpublishing");
-      Takedown takedown = new Takedown(show, new CatalogueClient(log).resolve(show).toUnpublish());
-      CatalogueClient.Done done =
-          CatalogueClient.Done.of(takedown.change(look.remnants()).proposeTo(log).join());
+      CompletableFuture<OriginClient.Sightings> looking =
+          CompletableFuture.supplyAsync(
+              () -> new OriginClient(cluster, quick).look(show), Thread::startVirtualThread);
+      CatalogueClient.Done done = commit(new CatalogueClient(log), looking);
+      OriginClient.Sightings look = looking.join();
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
           CompletableFuture.supplyAsync(
@@ -88,6 +96,39 @@ public final class UnpublishCommand implements Callable<Integer> {
     }
   }
 
+  private CatalogueClient.Done commit(
+      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking) {
+    boolean prompt =
+        looking
+            .thenApply(_ -> true)
+            .completeOnTimeout(false, PROMPT_LOOK_MS, TimeUnit.MILLISECONDS)
+            .join();
+    CatalogueClient.Done early = null;
+    if (!prompt) {
+      Takedown known = plan(catalogue);
+      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of())) : null;
+    }
+    List<UnfinishedShow> remnants = looking.join().remnants();
+    Takedown rest = plan(catalogue);
+    if (early == null) {
+      return catalogue.commit(rest.change(remnants));
+    }
+    // It came from a slow origin's look, or from another publish, which must not be undone.
+    publishedMeanwhile = rest.hasVersionOnSale();
+    if (publishedMeanwhile || remnants.stream().noneMatch(rest::concerns)) {
+      return early;
+    }
+    CatalogueClient.Done late = catalogue.commit(rest.change(remnants));
+    Map<String, ShowEntry> both = new LinkedHashMap<>();
+    Stream.concat(early.entries().stream(), late.entries().stream())
+        .forEach(entry -> both.put(entry.id(), entry));
+    return new CatalogueClient.Done(late.index(), List.copyOf(both.values()));
+  }
+
+  private Takedown plan(CatalogueClient catalogue) {
+    return new Takedown(show, catalogue.resolve(show).toUnpublish());
+  }
+
   private int report(KnownMap map, CatalogueClient.Done done, OriginClient.Sightings look) {
     List<String> ids = done.entries().stream().map(ShowEntry::id).toList();
     AccessClient.Delivery delivery =
@@ -104,7 +145,11 @@ public final class UnpublishCommand implements Callable<Integer> {
     lines.add("Connections ended: " + delivery.connectionsEnded() + ".");
     int status = AccessReport.print(delivery, String.join("\n", lines), spec.commandLine());
     List<String> doubts =
-        ids.contains(show.toLowerCase(Locale.ROOT)) ? List.of() : doubts(look, delivery.down());
+        new ArrayList<>(
+            ids.contains(show.toLowerCase(Locale.ROOT)) ? List.of() : doubts(look, delivery.down()));
+    if (publishedMeanwhile) {
+      doubts.add("one went on sale while this ran");
+    }
     doubts.forEach(
         why ->
             spec.commandLine()
