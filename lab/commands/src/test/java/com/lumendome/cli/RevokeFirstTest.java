@@ -1,16 +1,15 @@
 package com.lumendome.cli;
 
-import com.lumendome.origin.OriginServer;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.Access;
-import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.node.catalogue.ShowCatalogue;
-import com.lumendome.node.control.ControlClient;
 import static com.lumendome.cli.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.node.Node;
+import com.lumendome.node.catalogue.ShowCatalogue;
+import com.lumendome.node.catalogue.ShowEntry;
 import com.lumendome.node.config.Role;
+import com.lumendome.node.control.ControlClient;
+import com.lumendome.node.http.Access;
+import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -43,7 +42,7 @@ class RevokeFirstTest {
           ControlClient log = new ControlClient(club.cluster())) {
         slow.routes()
             .post(
-                OriginServer.LOOK_PATH,
+                "/v1/look",
                 Access.OPERATOR,
                 _ -> {
                   soon(

@@ -7,6 +7,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.keys.Keys;
 import com.lumendome.node.keys.TicketKeys;
+import com.lumendome.node.tickets.AccessChange;
 import com.lumendome.node.tickets.NodeAccess;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class RetiredKeyTest {
   @Test
-  void anOriginWithOldKeysSellsUntilTheOthersHaveRetiredItsKey(@TempDir Path folder)
+  void anOriginWithOldKeysSellsUntilItsKeyIsRetiredInTheLog(@TempDir Path folder)
       throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       OriginRig.publish(rig.shows, "encore", 1);
@@ -36,7 +37,7 @@ class RetiredKeyTest {
         rig.sell("origin1", "encore");
         rig.sell("origin2", "encore");
 
-        present.dropIdle();
+        new AccessChange.KeysRetired(present.dropIdle(), true).proposeTo(rig.log).join().orThrow();
         await()
             .atMost(OriginRig.WAIT)
             .untilAsserted(

@@ -1,9 +1,5 @@
 package com.lumendome.cli.shows;
 
-import java.util.concurrent.TimeUnit;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import com.lumendome.origin.UnfinishedShow;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -16,13 +12,17 @@ import com.lumendome.node.map.KnownMap;
 import com.lumendome.node.tickets.AccessClient;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
+import com.lumendome.origin.UnfinishedShow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -146,7 +146,9 @@ public final class UnpublishCommand implements Callable<Integer> {
     int status = AccessReport.print(delivery, String.join("\n", lines), spec.commandLine());
     List<String> doubts =
         new ArrayList<>(
-            ids.contains(show.toLowerCase(Locale.ROOT)) ? List.of() : doubts(look, delivery.down()));
+            ids.contains(show.toLowerCase(Locale.ROOT))
+                ? List.of()
+                : doubts(look, delivery.down()));
     if (publishedMeanwhile) {
       doubts.add("one went on sale while this ran");
     }

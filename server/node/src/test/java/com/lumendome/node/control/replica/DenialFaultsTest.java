@@ -1,6 +1,5 @@
 package com.lumendome.node.control.replica;
 
-import com.lumendome.node.control.LostChanges;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.catalogue.CatalogueChange;
 import com.lumendome.node.catalogue.ShowCatalogue;
 import com.lumendome.node.control.ControlView;
+import com.lumendome.node.control.LostChanges;
 import com.lumendome.node.control.Outcome;
 import com.lumendome.node.control.Proposer;
 import com.lumendome.node.control.history.Ancestry;
@@ -211,10 +211,14 @@ class DenialFaultsTest {
     private void unpublish(String id) {
       Predicate<ControlView> ends = copy -> copy.part(ShowCatalogue.KIND).listing(id).unpublished();
       Predicate<ControlView> asks =
-          copy -> copy.part(LostChanges.KIND).all().stream().anyMatch(it -> it.contains("unpublish FILE " + id));
+          copy ->
+              copy.part(LostChanges.KIND).all().stream()
+                  .anyMatch(it -> it.contains("unpublish FILE " + id));
       if (commits(new CatalogueChange.Unpublish(id, List.of())::proposeTo) && reads("o1")) {
-        boolean sawPublish = !world.log("o1").part(ShowCatalogue.KIND).listing(id).withdrawn().isEmpty();
-        confirm(new Confirmed("the unpublishing of " + id, ends, sawPublish ? ends : ends.or(asks)));
+        boolean sawPublish =
+            !world.log("o1").part(ShowCatalogue.KIND).listing(id).withdrawn().isEmpty();
+        confirm(
+            new Confirmed("the unpublishing of " + id, ends, sawPublish ? ends : ends.or(asks)));
       }
     }
 
@@ -358,9 +362,7 @@ class DenialFaultsTest {
       List<ControlState> disks = nodes().stream().map(world::stateOnDisk).toList();
       assertThat(owed).as("dropped").allMatch(denial -> disks.stream().anyMatch(denial.holdsAt));
       for (String site : SITES) {
-        if (world.isUp(site)
-            && world.log(site).health().hearsLeader()
-            && reads(site)) {
+        if (world.isUp(site) && world.log(site).health().hearsLeader() && reads(site)) {
           assertThat(owed)
               .as("out of force at %s", site)
               .allMatch(denial -> skipped.contains(denial) || denial.holdsAt.test(world.log(site)));
