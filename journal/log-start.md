@@ -30,6 +30,31 @@ A follower's index can now fall, when its copy had a higher generation than the 
 
 - **A member's last entries may never have been committed.** One that was halted, and then failed to copy the new generation, looked parted, and the next start asked for the operator. `LogFaultsTest` found that at seed 17. A generation now also lists members whose logs end in an earlier term.
 - **The highest generation is not the latest.** A skipped site may have a higher one than the restored log, and would have replaced it at the next reboot. A copy that the members' log lists as skipped is now merged, and not chosen.
+- **An unpublishing by an id that the restored log did not know** names no copy, so the hand-back took it for one that the log had, and dropped it without a word. The first 10,000 histories failed 24 times on that. It now leaves a note for the operator. My first guess was that the note was there and the test too strict, and a second run failed 25 times.
+- **Two faults of the test itself.** It took a follower for caught up in the 100 ms before that noticed a new generation, and it restored one cluster's backups into another that was founded after every disk had been wiped.
+
+## Results
+
+`./lumen test DenialFaultsTest -Dlog.seeds=10000` plays these histories. I played the same seeds in four processes, and none failed.
+
+| In 10,000 histories of 60 steps | Count |
+|---|---|
+| Confirmed denials | 67,692 |
+| Revocations among them | 28,370 |
+| Retired keys | 10,873 |
+| Deletes of a viewer | 10,671 |
+| Unpublishings | 9,430 |
+| Cancelled showings | 8,348 |
+| Restores | 50,204 |
+| Rebuilds that skipped a node | 43,003 |
+| Denials seen out of force after a skip, and in force once all were back | 3,212 |
+| Times that all nodes were back and `status` still asked for `control rebuild` | 667 |
+
+The 667 are states that the log does not start from or merge unasked, such as a backup of a lost branch on a node that nobody skipped. An unpublishing whose log had lost the publish counts as kept if it leaves a note. The histories have no deletes of a show's traces, no trace stores, and no snapshots of memory.
+
+The test fails at seed 0 if nothing is handed back, and at seed 7 if the start waits for nobody. Its 30 usual seeds pass without the epoch in Raft's messages; one story in `HandBackStoriesTest` catches that.
+
+On real processes, seven nodes with a network namespace each lost power, and one registrar did not boot. `status` named it and the command. The command took 11.9 s, in which it asks the dead machine several times, and six viewers had a picture 13.0 to 14.0 s after it began. That is one run, on three busy cores.
 
 ## A start without the command
 
