@@ -19,7 +19,7 @@ import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A site that starts, on a cold connection, is never ahead of an origin. */
+/** A site that starts is never ahead of an origin. */
 class ClockExchangeTest {
   @TempDir Path folder;
 
@@ -38,7 +38,17 @@ class ClockExchangeTest {
     assertNeverAhead(request -> request == 1 ? 900 : request % 2 == 0 ? 300 : 700);
   }
 
+  /** A JVM's first handshake may take longer than the first round waits, so this one is warm. */
+  @Test
+  void theFirstRoundEndsWithATime() throws IOException {
+    assertNeverAhead(request -> request == 2 ? 600 : 0, true);
+  }
+
   private void assertNeverAhead(IntUnaryOperator heldMsOfRequest) throws IOException {
+    assertNeverAhead(heldMsOfRequest, false);
+  }
+
+  private void assertNeverAhead(IntUnaryOperator heldMsOfRequest, boolean warm) throws IOException {
     try (TestCluster cluster = new TestCluster(folder);
         Node origin = new Node(cluster.path, "origin1", Role.ORIGIN);
         Node site = new Node(cluster.path, "s1", Role.EDGE);
@@ -56,8 +66,16 @@ class ClockExchangeTest {
                     new OriginClocks.Reading(System.currentTimeMillis(), 0, 0L);
                 return Response.json(new ClockExchange.Told(Map.of("origin1", now), true));
               });
+      origin.routes().get("/v1/warm", Access.NODE, _ -> Response.json(Map.of()));
       origin.start();
+      if (warm) {
+        site.client().get("origin1", "/v1/warm", 30_000).join();
+      }
       site.start();
+      if (warm) {
+        assertThat(clocks.firstRound()).succeedsWithin(Duration.ofSeconds(30));
+        assertThat(clocks.timeAt("origin1")).isPresent();
+      }
 
       await()
           .atMost(Duration.ofSeconds(30))
