@@ -89,6 +89,8 @@ class CommittedMapTest {
 
     assertThat(InProcess.lumen(draft, 0, "revoke", "--viewer", "ann"))
         .contains("the file differs", "not reached: origin1, origin2, s1, s2");
+    assertThat(InProcess.lumen(old, 0, "revoke", "--viewer", "ann"))
+        .contains("not reached: origin1, origin2, s1, s2");
   }
 
   @Test
