@@ -44,7 +44,7 @@ This is `worst5_db` for 40 concert heads on the two tuning films, by an independ
 | the same, placed by trellis | 39.60 | 35.88 | 85 |
 | `veryslow`, for PSNR | 39.71 | 36.53 | 173 |
 
-`slow` is where the curve bends, and a search takes five to twelve encodings. **`veryslow` would take most of our lead on the choir and the orchestra.** It costs less CPU than our own `publish`, which took 260 core-seconds for the church, so a service could afford it.
+`slow` is where the curve bends, and a search takes four encodings or more. **`veryslow` would probably take most of our lead on the choir and the orchestra.** It costs less CPU than our own `publish`, which took 260 core-seconds for the church, so a service could afford it.
 The GOP's row shows where our own bytes go: with a fixed camera, a key frame every second costs 4.6 dB, and with a moving one 0.1.
 
 AV1's rival has our tiles' preset, and was not tuned.

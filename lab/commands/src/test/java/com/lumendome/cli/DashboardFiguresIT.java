@@ -172,6 +172,19 @@ class DashboardFiguresIT {
   }
 
   @Test
+  void machinesWithFewViewersEachSeeTheirSitesFirework() throws IOException {
+    open(3, DashboardFiguresIT::twoMachinesInOslo);
+    List<String> machines = List.of("s1", "s2");
+    machines.forEach(machine -> sites.viewers.put(machine, 6));
+    browser.awaitText("#rows [data-site=s2] [data-field=viewers]", "^6\\b");
+    // A turn is judged against the crowd of a few polls before.
+    int polls = sites.polls.get();
+    browser.await(() -> assertThat(sites.polls).hasValueGreaterThan(polls + 5 * sites.cluster.members().size()));
+    machines.forEach(machine -> sites.sights.put(machine, 34));
+    browser.awaitText("#events li", "s1saw a firework");
+  }
+
+  @Test
   void oneDeadMachineIsNoSilentSite() throws IOException {
     open(3, DashboardFiguresIT::twoMachinesInOslo);
     browser.find("#mosaic [data-site=s2]").click();

@@ -61,22 +61,4 @@ record Figures(
         Json.MAPPER.treeToValue(gaze, int[].class),
         Json.MAPPER.treeToValue(levels, float[].class));
   }
-
-  /** How many viewers look at each column of tiles. */
-  int[] gazeByColumn() {
-    int[] columns = new int[Grid.COLUMNS];
-    for (int tile = 0; tile < Grid.TILES; tile++) {
-      columns[tile % Grid.COLUMNS] += gaze[tile];
-    }
-    return columns;
-  }
-
-  /** The same for each row, from the top. */
-  int[] gazeByRow() {
-    int[] rows = new int[Grid.ROWS];
-    for (int tile = 0; tile < Grid.TILES; tile++) {
-      rows[tile / Grid.COLUMNS] += gaze[tile];
-    }
-    return rows;
-  }
 }

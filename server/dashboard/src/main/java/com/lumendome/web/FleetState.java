@@ -19,6 +19,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What the dashboard remembers of the cluster. It is handed readings and the time. Thread-safe. */
 final class FleetState {
@@ -63,16 +65,18 @@ final class FleetState {
         places.isEmpty() || !cluster.equals(this.cluster) ? FleetView.Place.allOf(cluster) : places;
     this.cluster = cluster;
     this.nowMs = nowMs;
+    Map<String, Reading> round =
+        cluster.members().stream().map(Member::id).collect(Collectors.toMap(id -> id, readings));
     Map<String, WatchedNode> present = new HashMap<>();
     for (Member member : cluster.members()) {
       String id = member.id();
       WatchedNode node = Objects.requireNonNullElseGet(nodes.get(id), () -> new WatchedNode(id));
-      Reading reading = readings.apply(id);
+      Reading reading = Objects.requireNonNull(round.get(id));
       if (!nodes.isEmpty() && !nodes.containsKey(id)) {
         events.add(new Event(nowMs, id, Event.Kind.ADDED, reading.health(), 0));
       }
       ViewingIds had = node.reading().viewings();
-      if ((asked.test(id) || !node.knows(reading)) && node.update(reading, nowMs, events)) {
+      if ((asked.test(id) || !node.knows(reading)) && node.update(reading, figuresOfSite(member, round), nowMs, events)) {
         losses.put(id, new LostAudience(had, nowMs));
       }
       present.put(id, node);
@@ -147,6 +151,14 @@ final class FleetState {
             chosen.neighbors().stream().map(this::neighbor).toList(),
             node.reading().figures(),
             node.history.samples()));
+  }
+
+  private List<Figures> figuresOfSite(Member node, Map<String, Reading> round) {
+    return node.role() != Role.EDGE
+        ? List.of()
+        : cluster.site(node.id()).machines().ids().stream()
+            .flatMap(id -> Stream.ofNullable(round.getOrDefault(id, Reading.PENDING).figures()))
+            .toList();
   }
 
   private void chooseBusiest() {

@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import com.lumendome.media.Grid;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Tells a crowd that turns together from heads that merely wander. */
@@ -29,6 +30,33 @@ final class Herd {
   }
 
   private record Mean(double x, double y) {}
+
+  /** How many look at each tile: of a machine's viewers, or if they are too few, of its site's. */
+  static int[] gaze(Figures machine, List<Figures> site) {
+    if (Arrays.stream(machine.gaze()).sum() >= MIN_VIEWERS) {
+      return machine.gaze();
+    }
+    int[] all = new int[Grid.TILES];
+    Arrays.setAll(all, tile -> site.stream().mapToInt(it -> it.gaze()[tile]).sum());
+    return all;
+  }
+
+  static int[] byColumn(int[] gaze) {
+    int[] columns = new int[Grid.COLUMNS];
+    for (int tile = 0; tile < Grid.TILES; tile++) {
+      columns[tile % Grid.COLUMNS] += gaze[tile];
+    }
+    return columns;
+  }
+
+  /** From the top. */
+  static int[] byRow(int[] gaze) {
+    int[] rows = new int[Grid.ROWS];
+    for (int tile = 0; tile < Grid.TILES; tile++) {
+      rows[tile / Grid.COLUMNS] += gaze[tile];
+    }
+    return rows;
+  }
 
   static Turn between(Sample.Point before, Sample.Point after) {
     int were = Arrays.stream(before.gazeByRow()).sum();

@@ -28,7 +28,7 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
       int[] gazeByRow) {
 
     /** The misses go on over the site's restarts. */
-    static Point of(Figures f, long baseMisses) {
+    static Point of(Figures f, int[] gaze, long baseMisses) {
       return new Point(
           f.viewers(),
           f.capacity(),
@@ -38,8 +38,8 @@ record Sample(long atMs, @Nullable Point point, int turnDeg, int riseDeg) {
           f.price(),
           f.clearingMs(),
           baseMisses,
-          f.gazeByColumn(),
-          f.gazeByRow());
+          Herd.byColumn(gaze),
+          Herd.byRow(gaze));
     }
   }
 }

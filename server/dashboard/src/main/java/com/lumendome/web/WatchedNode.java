@@ -3,6 +3,7 @@ package com.lumendome.web;
 import com.lumendome.web.FleetView.Event;
 import com.lumendome.web.FleetView.Event.Kind;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +33,7 @@ final class WatchedNode {
   }
 
   /** Returns whether the node has just lost viewers that it had, by a silence or a restart. */
-  boolean update(Reading next, long nowMs, EventLog log) {
+  boolean update(Reading next, List<Figures> site, long nowMs, EventLog log) {
     if (next.equals(Reading.PENDING)) {
       return false;
     }
@@ -61,7 +62,7 @@ final class WatchedNode {
     life = next.life() == null ? life : next.life();
     reading = next;
 
-    history.add(nowMs, next, baseMisses());
+    history.add(nowMs, next, site, baseMisses());
     if (next.ageMs() == 0) {
       fill.update(next.figures() == null ? null : next.figures().bytes(), restarted, nowMs);
     }
