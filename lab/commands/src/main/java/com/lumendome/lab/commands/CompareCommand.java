@@ -70,6 +70,9 @@ final class CompareCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (List.of(UntiledRival.NAME).equals(names)) {
+      throw new BadInputException("name a policy to compare with it, as in --policy lumen,untiled");
+    }
     List<Policy> policies =
         policyOptions.named(
             (names != null ? names : allNames())
