@@ -27,8 +27,8 @@ class ViewingTablesTest {
 
     assertThat(text.replaceAll(" +", " ").lines().map(String::strip))
         .endsWith(
-            "1970-01-01T00:00:01Z Encore (00000000) 0.90 s link 2",
-            "1970-01-01T00:00:08Z Encore (00000000) 0.40 s site 1",
-            "- Encore (00000000) 0.70 s unknown 1");
+            "1970-01-01T00:00:01Z Encore (00000000) 2 0.90 s link",
+            "1970-01-01T00:00:08Z Encore (00000000) 1 0.40 s site",
+            "- Encore (00000000) 1 0.70 s unknown");
   }
 }

@@ -63,7 +63,7 @@ final class ViewingTables {
 
   /** One viewer's viewings, and then each stall. */
   static String inFull(List<ViewingRecord> records) {
-    Table stalls = new Table("STALL", "SHOW", "LENGTH", "CAUSE", "STALLS");
+    Table stalls = new Table("STALL", "SHOW", "STALLS", "LENGTH", "CAUSE");
     records.forEach(viewing -> addStalls(viewing, stalls));
     return list(records)
         + (records.stream().allMatch(it -> it.bsa() == 0) ? "" : "\n" + stalls.listing());
@@ -78,14 +78,14 @@ final class ViewingTables {
       boolean follows = stall.bsda() - stall.ms() == before.bsda();
       int count = follows ? stall.bsa() - before.bsa() : 1;
       table.row(
-          time(stall.at()), show(viewing), seconds(stall.ms()), stall.cause(), cell("%d", count));
+          time(stall.at()), show(viewing), cell("%d", count), seconds(stall.ms()), stall.cause());
       listed += count;
       listedMs += stall.ms();
       before = stall;
     }
     if (listed < viewing.bsa() || listedMs < viewing.bsda()) {
       String rest = cell("%d", viewing.bsa() - listed);
-      table.row("-", show(viewing), seconds(viewing.bsda() - listedMs), "unknown", rest);
+      table.row("-", show(viewing), rest, seconds(viewing.bsda() - listedMs), "unknown");
     }
   }
 
