@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
-import com.lumendome.edge.viewings.Audience;
+import com.lumendome.edge.viewings.PresentViewings;
 import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.web.Dashboard;
 import java.io.IOException;
@@ -242,10 +242,10 @@ class DashboardFiguresIT {
     open(2, text -> text);
     browser.awaitText(VIEWERS, "^200$");
     Supplier<List<String>> totals = browser.watch(VIEWERS);
-    Audience.Snapshot settled = viewings(100, 200, 200);
-    Audience.Snapshot atNeither = viewings(100, 186, 200);
-    Audience.Snapshot atBoth = viewings(86, 200, 200);
-    Queue<Audience.Snapshot> answers =
+    PresentViewings.Snapshot settled = viewings(100, 200, 200);
+    PresentViewings.Snapshot atNeither = viewings(100, 186, 200);
+    PresentViewings.Snapshot atBoth = viewings(86, 200, 200);
+    Queue<PresentViewings.Snapshot> answers =
         new ConcurrentLinkedQueue<>(
             List.of(settled, atNeither, atNeither, settled, atBoth, atBoth, settled, settled));
     sites.audiences.put("s2", () -> Objects.requireNonNullElse(answers.poll(), settled));
@@ -345,7 +345,7 @@ class DashboardFiguresIT {
             folder, count, text -> edit.apply(text).replace("security: tls", "security: plain"));
     sites.viewers.replaceAll((_, _) -> 100);
     for (int nth = 0; nth < count; nth++) {
-      Audience.Snapshot own = viewings(100 * nth, 100 * nth + 100, 100 * nth + 100);
+      PresentViewings.Snapshot own = viewings(100 * nth, 100 * nth + 100, 100 * nth + 100);
       sites.audiences.put(sites.cluster.sites().get(nth).id(), () -> own);
     }
     dashboard = Dashboard.start(sites.clusterFile);

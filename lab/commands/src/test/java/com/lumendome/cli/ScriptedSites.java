@@ -2,7 +2,7 @@ package com.lumendome.cli;
 
 import com.lumendome.edge.steering.SteeringStatus;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
-import com.lumendome.edge.viewings.Audience;
+import com.lumendome.edge.viewings.PresentViewings;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
@@ -60,7 +60,7 @@ final class ScriptedSites implements AutoCloseable {
   final Map<String, Consumer<ObjectNode>> edits = new ConcurrentHashMap<>();
 
   /** Which viewings a site has, each time that it is asked. Without one it gives only a count. */
-  final Map<String, Supplier<Audience.Snapshot>> audiences = new ConcurrentHashMap<>();
+  final Map<String, Supplier<PresentViewings.Snapshot>> audiences = new ConcurrentHashMap<>();
 
   /** Stalls of a second each that a lost site may have counted. */
   volatile int uncertainStalls;
@@ -98,8 +98,8 @@ final class ScriptedSites implements AutoCloseable {
   }
 
   /** Those from the first number play, and those from the second have just moved away. */
-  static Audience.Snapshot viewings(int playing, int moved, int end) {
-    return new Audience.Snapshot(
+  static PresentViewings.Snapshot viewings(int playing, int moved, int end) {
+    return new PresentViewings.Snapshot(
         LongStream.range(playing, moved).toArray(), LongStream.range(moved, end).toArray(), 0);
   }
 

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -20,21 +21,24 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * {@code lumen compare} on a noisy film of 5 s with sound, for one viewer at a site of 1.2 Mbps.
+ * {@code lumen compare} on noisy films with sound, for one viewer at a site of 1.2 Mbps. Tiles are
+ * slow to make, so the film of 5 s comes with a made-up table, and only one of 1 s is published.
  */
 @Timeout(240)
 @TestMethodOrder(MethodOrderer.MethodName.class) // So the suite keeps them with their one set-up.
 class UntiledRivalIT {
   private static final int SECONDS = 5;
   private static final String FILM =
-      "-f lavfi -i testsrc2=192x96:r=12:d=5,noise=alls=20:allf=t%s -f lavfi -i sine=d=5 -qp 0 -preset ultrafast %s";
+      "-f lavfi -i testsrc2=192x96:r=12,noise=alls=20:allf=t%s -f lavfi -i sine -t %s -qp 0 -preset ultrafast %s";
+
+  private static final String AGAINST_UNTILED = "lumen,untiled";
 
   @TempDir static Path folder;
   private static String first;
 
   @BeforeAll
   static void compareOnce() throws Exception {
-    TinyFilms.make(folder, FILM.formatted("", "film.mkv"));
+    TinyFilms.make(folder, FILM.formatted("", SECONDS, "film.mkv"));
     Files.writeString(folder.resolve("head.csv"), "t_ms,yaw_deg,pitch_deg\n0,0,0\n9000,90,0\n");
     Files.writeString(
         folder.resolve("viewers.csv"),
@@ -42,7 +46,8 @@ class UntiledRivalIT {
         viewer,site,show,join_s,start_s,watch_s,link_mbps,rtt_ms,trace
         ann,s1,film,0,0,9,50,20,head.csv
         """);
-    first = compare("first", "video: film.mkv", 0);
+    Files.write(folder.resolve("flawless.csv"), flawlessTable(SECONDS * Grid.LEVELS * Grid.TILES));
+    first = compare("first", AGAINST_UNTILED, "video: film.mkv, tiles: flawless.csv", 0);
   }
 
   @Test
@@ -86,43 +91,48 @@ class UntiledRivalIT {
   }
 
   @Test
-  void theTablePlaysAsTheFilmDidWithNothingEncoded() throws Exception {
-    String again = compare("again", "video: film.mkv, tiles: first/compare-tiles.csv", 0);
+  void aTableIsPlayedAsItIsAndTheRivalIsEncodedOnce() throws Exception {
+    String again = compare("again", AGAINST_UNTILED, "video: film.mkv, tiles: flawless.csv", 0);
 
-    assertThat(first).contains("Publishing", "Measuring", "Encoding the untiled");
-    assertThat(again).doesNotContain("Publishing", "Measuring", "Encoding the untiled");
-    assertThat(folder.resolve("again/compare.json"))
-        .hasSameTextualContentAs(folder.resolve("first/compare.json"));
-  }
-
-  @Test
-  void anEditedTableTriesAnotherEncoding() throws Exception {
-    List<String> lines = Files.readAllLines(folder.resolve("first/compare-tiles.csv"));
-    Stream<String> flawless =
-        lines.stream().skip(1).map(it -> it.replaceAll("(,[^,]*){2}$", ",59,"));
-    Files.write(
-        folder.resolve("edited.csv"), Stream.concat(lines.stream().limit(1), flawless).toList());
-    Files.write(folder.resolve("cut.csv"), lines.subList(0, 500));
-
-    String edited = compare("edited", "video: film.mkv, tiles: edited.csv", 0);
-
-    assertThat(row(edited.substring(edited.indexOf("The picture on")), "lumen"))
+    assertThat(row(first.substring(first.indexOf("The picture on")), "lumen"))
         .containsExactly("lumen", "59.00", "59.00", "59.00", "59.00", "-", "-");
-    assertThat(edited).containsPattern("lumen +<= 1.00 x");
-    assertThat(compare("cut", "video: film.mkv, tiles: cut.csv", 2))
+    assertThat(first).containsPattern("lumen +<= 1.00 x").contains("Encoding the untiled");
+    assertThat(again).doesNotContain("Encoding the untiled");
+    assertThat(row(again, "untiled")).isEqualTo(row(first, "untiled"));
+
+    Files.write(folder.resolve("cut.csv"), flawlessTable(499));
+    assertThat(compare("cut", "lumen", "video: film.mkv, tiles: cut.csv", 2))
         .contains("it ends before second 1, level 0, tile 67");
   }
 
   @Test
-  void theShowOfAnotherFilmIsRefused() throws Exception {
-    TinyFilms.make(folder, FILM.formatted(",hflip", "other.mkv"));
-    Path show = inCache("manifest").findFirst().orElseThrow().getParent();
+  void aFilmsTablePlaysAsTheFilmDidAndItsShowIsRefusedForAnotherFilm() throws Exception {
+    TinyFilms.make(folder, FILM.formatted("", 1, "short.mkv"));
+    TinyFilms.make(folder, FILM.formatted(",hflip", 1, "other.mkv"));
 
-    assertThat(compare("other", "video: other.mkv, tiles: " + show, 2))
+    assertThat(compare("film", "lumen", "video: short.mkv", 0)).contains("Publishing", "Measuring");
+    assertThat(compare("table", "lumen", "video: short.mkv, tiles: film/compare-tiles.csv", 0))
+        .doesNotContain("Publishing", "Measuring");
+    assertThat(folder.resolve("table/compare.json"))
+        .hasSameTextualContentAs(folder.resolve("film/compare.json"))
+        .content()
+        .contains("MEAN_SSIM");
+
+    Path show = inCache("manifest").findFirst().orElseThrow().getParent();
+    assertThat(compare("other", "lumen", "video: other.mkv, tiles: " + show, 2))
         .contains("is not a show of", "and its index says");
   }
 
-  private static String compare(String name, String film, int status) throws Exception {
+  private static List<String> flawlessTable(int rows) {
+    Stream<String> tiles =
+        IntStream.range(0, rows)
+            .mapToObj(
+                i -> "%s,%s,%s,300,59".formatted(i / (Grid.LEVELS * Grid.TILES), i / Grid.TILES % Grid.LEVELS, i % Grid.TILES));
+    return Stream.concat(Stream.of("second,level,tile,bytes,psnr_db"), tiles).toList();
+  }
+
+  private static String compare(String name, String policies, String film, int status)
+      throws Exception {
     Files.writeString(
         folder.resolve(name + ".yaml"),
         "{name: film, seed: 1, duration_s: 9, viewers: viewers.csv, sites: [{id: s1, link_mbps: 1.2}], shows: [{id: film, seconds: 9, %s}]}"
@@ -131,7 +141,7 @@ class UntiledRivalIT {
             folder,
             "compare",
             name + ".yaml",
-            "--policy=lumen,untiled",
+            "--policy=" + policies,
             "--link-scales=1",
             "--out=" + name)
         .exitsWith(status);

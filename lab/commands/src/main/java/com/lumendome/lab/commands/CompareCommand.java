@@ -81,11 +81,6 @@ final class CompareCommand implements Callable<Integer> {
     if (linkScales != null) {
       linkScales.forEach(SimulationSettings::checkLinkScale);
     }
-    try {
-      Files.createDirectories(out);
-    } catch (IOException e) {
-      throw new BadInputException(out + ": not a folder that can be written", e);
-    }
     Assets assets = new Assets();
     boolean untiled =
         names != null
@@ -95,6 +90,11 @@ final class CompareCommand implements Callable<Integer> {
     Sweep.Links usual = untiled ? Sweep.Links.AGAINST_UNTILED : Sweep.Links.USUAL;
     Sweep.Links links = linkScales == null ? usual : Sweep.Links.exactly(linkScales);
     Sweep sweep = new Sweep(seeds, policies, links, threads, pictures);
+    try {
+      Files.createDirectories(out);
+    } catch (IOException e) {
+      throw new BadInputException(out + ": not a folder that can be written", e);
+    }
     Comparison comparison;
     try (Progress progress = new Progress("Comparing")) {
       comparison = sweep.run(seconds -> progress.show(seconds, sweep.seconds()));

@@ -41,7 +41,7 @@ public final class Viewings {
   /** Stand-ins for connections whose first report is long in coming. Each is replaced whole. */
   private final Map<ViewingTap, ViewingRecord> sketches = new ConcurrentHashMap<>();
 
-  private final Audience audience;
+  private final PresentViewings audience;
   private final LastReports lastReports = new LastReports();
   private volatile Predicate<ReportClaim> arrivals = _ -> false;
   private volatile SiteInsight insight;
@@ -63,7 +63,7 @@ public final class Viewings {
     this.titles = titles;
     this.wall = wall;
     this.clockUs = clockUs;
-    audience = new Audience(clockUs);
+    audience = new PresentViewings(clockUs);
     startedUs = clockUs.getAsLong();
     insight = new SiteInsight((_, _) -> BaseSupply.AT_HAND, startedUs);
     meters = new ViewingMeters(registry, titles);
@@ -88,7 +88,7 @@ public final class Viewings {
     change(new Key(viewer, show, null), viewing -> viewing.refused(cause));
   }
 
-  public Audience audience() {
+  public PresentViewings audience() {
     return audience;
   }
 

@@ -279,7 +279,7 @@ class HeldReportsTest {
     stall(site).closed();
   }
 
-  private Audience.Snapshot audience(String site) {
+  private PresentViewings.Snapshot audience(String site) {
     return sites.get(site).viewings().audience().snapshot();
   }
 

@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
  * Sums of sites' counts cannot tell a viewer that moves from one that joins, and these can. Any
  * thread may call it.
  */
-public final class Audience {
+public final class PresentViewings {
   /** A viewer that a site has let go has joined the next by then. */
   private static final long MOVE_US = 3_000_000;
 
@@ -38,7 +38,7 @@ public final class Audience {
   private final Map<ViewingTap, Stay> stays = new ConcurrentHashMap<>();
   private final Map<Long, Long> movedAtUs = new ConcurrentHashMap<>();
 
-  Audience(LongSupplier clockUs) {
+  PresentViewings(LongSupplier clockUs) {
     this.clockUs = clockUs;
   }
 
