@@ -18,7 +18,7 @@
 That replaces the median, the delay, the allowance for joining viewers and the guess at a frozen site's. It also makes [takeovers](dashboard-mixes-takeovers.md) exact, so `DashboardNetworkIT` again demands that all who were lost are taken in.
 
 The number is 48 bits of a hash of the viewing's random id, the show and the viewer. A hash of the name alone would be known from the hello, but would let the holder of the metrics token test who is watching.
-So a player counts from its first report, or after 5 s without one, when no other site still has it. A status grows by about 16 bytes a viewer, and only when the dashboard asks.
+So a player counts from its first report, or after 5 s without one, when no other site still has it. A viewing that has moved or lost its connection is listed for 3 s more, or the total would dip; a second reader found that the first form forgot the latter. A status grows by about 16 bytes a viewer, and only when the dashboard asks.
 
 **Not chosen,** on paper. A sketch such as HyperLogLog is smaller, and not exact. Counting each site's recent arrivals gives only bounds.
 

@@ -179,7 +179,10 @@ class DashboardFiguresIT {
     browser.awaitText("#rows [data-site=s2] [data-field=viewers]", "^6\\b");
     // A turn is judged against the crowd of a few polls before.
     int polls = sites.polls.get();
-    browser.await(() -> assertThat(sites.polls).hasValueGreaterThan(polls + 5 * sites.cluster.members().size()));
+    browser.await(
+        () ->
+            assertThat(sites.polls)
+                .hasValueGreaterThan(polls + 5 * sites.cluster.members().size()));
     machines.forEach(machine -> sites.sights.put(machine, 34));
     browser.awaitText("#events li", "s1saw a firework");
   }

@@ -127,7 +127,12 @@ class UntiledRivalIT {
     Stream<String> tiles =
         IntStream.range(0, rows)
             .mapToObj(
-                i -> "%s,%s,%s,300,59".formatted(i / (Grid.LEVELS * Grid.TILES), i / Grid.TILES % Grid.LEVELS, i % Grid.TILES));
+                i ->
+                    "%s,%s,%s,300,59"
+                        .formatted(
+                            i / (Grid.LEVELS * Grid.TILES),
+                            i / Grid.TILES % Grid.LEVELS,
+                            i % Grid.TILES));
     return Stream.concat(Stream.of("second,level,tile,bytes,psnr_db"), tiles).toList();
   }
 

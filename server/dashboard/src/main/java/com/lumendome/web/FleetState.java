@@ -76,7 +76,8 @@ final class FleetState {
         events.add(new Event(nowMs, id, Event.Kind.ADDED, reading.health(), 0));
       }
       ViewingIds had = node.reading().viewings();
-      if ((asked.test(id) || !node.knows(reading)) && node.update(reading, figuresOfSite(member, round), nowMs, events)) {
+      if ((asked.test(id) || !node.knows(reading))
+          && node.update(reading, figuresOfSite(member, round), nowMs, events)) {
         losses.put(id, new LostAudience(had, nowMs));
       }
       present.put(id, node);

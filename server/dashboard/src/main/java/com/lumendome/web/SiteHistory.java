@@ -18,7 +18,8 @@ final class SiteHistory {
   /** {@code site} has the figures of each machine of its site that answers, its own too. */
   void add(long nowMs, Reading reading, List<Figures> site, long baseMisses) {
     Figures figures = reading.figures();
-    Sample.Point point = figures == null ? null : Sample.Point.of(figures, Herd.gaze(figures, site), baseMisses);
+    Sample.Point point =
+        figures == null ? null : Sample.Point.of(figures, Herd.gaze(figures, site), baseMisses);
     if (point != null) {
       answeredMs = nowMs - reading.ageMs();
     } else {

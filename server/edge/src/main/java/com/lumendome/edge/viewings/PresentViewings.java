@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * thread may call it.
  */
 public final class PresentViewings {
-  /** A viewer that a site has let go has joined the next by then. */
+  /** A viewer that has left a site, or lost its connection, has joined the next by then. */
   private static final long MOVE_US = 3_000_000;
 
   /**
@@ -25,7 +25,7 @@ public final class PresentViewings {
   /**
    * As an edge's status has it.
    *
-   * @param moved viewings that have just gone to another site
+   * @param moved viewings that have just gone to another site, or lost their connection
    * @param unnamed players that have stayed for a while without a report, which alone gives a
    *     number
    */
@@ -53,7 +53,7 @@ public final class PresentViewings {
 
   void ends(ViewingTap connection, Ending ending) {
     Stay stay = stays.remove(connection);
-    if (stay != null && ending == Ending.MOVED) {
+    if (stay != null && (ending == Ending.MOVED || ending == Ending.DISCONNECTED)) {
       stay.id.ifPresent(id -> movedAtUs.put(id, clockUs.getAsLong()));
     }
   }

@@ -152,9 +152,14 @@ class HeldReportsTest {
 
     second.closed();
     assertThat(audience("s2").playing()).isEmpty();
-    assertThat(audience("s2").moved()).isEmpty();
+    assertThat(audience("s2").moved()).as("it may be dialing again").isEqualTo(numbers);
     nowUs += 3_000_000;
     assertThat(audience("s1").moved()).isEmpty();
+    assertThat(audience("s2").moved()).isEmpty();
+
+    bidding("s3").received(new Report(42, 3, 90_000, true, false, total(3), Experience.NONE));
+    assertThat(audience("s3").playing()).isEmpty();
+    assertThat(audience("s3").moved()).as("it has said that it leaves").isEmpty();
   }
 
   @Test
