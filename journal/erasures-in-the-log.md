@@ -17,12 +17,13 @@ That was a second control plane, and 68 of the 665 recorded bugs (model-labelled
 
 Bytes that one site received from stores, registrars and the origin in the 12 s around one `traces delete --viewer`, with two groups, on loopback, by `ss`. Each figure is one run.
 
-| Earlier deletes | 0.6.1 |
-|---|---|
-| 10 | 25,271 |
-| 10,000 | 6,142,270 |
-| 100,000 | 61,228,731 |
+| Earlier deletes | 0.6.1 | Now |
+|---|---|---|
+| 10 | 25,271 | 13,911 |
+| 10,000 | 6,142,270 | 13,813 |
+| 100,000 | 61,228,731 | 15,349 |
 
+Such a span with no delete had 15,000 to 16,500 bytes in 0.6.1, and has 11,200 to 12,600 now. All of the gain comes from sites reading their own copy.
 
 ## Choices
 
