@@ -54,3 +54,4 @@ Such a span with no delete had 15,000 to 16,500 bytes in 0.6.1, and has 11,200 t
 - Deletes, exports, backups and `viewings` need two registrars, and a rebooted store needs the log.
 - A backup of an earlier release names no era. A show with a delete that it does not list is left out with status 3, where 0.6.1 often decided by the clock.
 - A show's delete that stands in the log while two stores of a group are cut off from it takes what they save meanwhile. The command exits with 3 then.
+- Less code went than was hoped. Without tests, 3,700 lines were deleted and 2,850 added, where the plan had a net 2,100. The 24 files did go. But it had allowed 620 lines for all that replaces them, and the log's part takes 520, the import and the readers of old deletes 460, and the stores' follower 150.

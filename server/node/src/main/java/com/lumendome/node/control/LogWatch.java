@@ -32,6 +32,9 @@ final class LogWatch implements AutoCloseable {
   /** A member cannot vote without its disk, but a follower goes on in memory. */
   private final boolean needsDisk;
 
+/** A trace store that can prove its disk saves without the log, and says so itself if it cannot. */
+private final boolean needsLog;
+
   private final Supplier<CompletableFuture<LogHealth>> askLog;
   private final DiskProbe disk;
   private final ScheduledExecutorService timer = Background.timer("control-watch");
@@ -49,7 +52,8 @@ final class LogWatch implements AutoCloseable {
       Supplier<CompletableFuture<?>> probeDisk) {
     parts = node.parts();
     needsDisk = node.membership().self().role() == Role.REGISTRAR;
-    this.askLog = askLog;
+    needsLog = node.membership().self().role() != Role.TRACES;
+this.askLog = askLog;
     disk = new DiskProbe(probeDisk);
     health = atStart;
     answer = CompletableFuture.completedFuture(atStart);
@@ -96,7 +100,7 @@ final class LogWatch implements AutoCloseable {
     LogHealth now = health;
     if (now.trouble() == null) {
       parts.works(PART);
-    } else if (now.refuses()) {
+    } else if (now.refuses() && needsLog) {
       parts.isSilentAndStopsNode(PART, now.trouble());
     } else {
       parts.isSilent(PART, now.trouble());
