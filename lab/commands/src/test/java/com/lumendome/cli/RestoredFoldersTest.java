@@ -142,19 +142,23 @@ class RestoredFoldersTest {
     assertThat(folder.resolve("out")).doesNotExist();
   }
 
-  @Test void withoutTheLogStoresThatRestartAreReadyAndThoseOnCopiesAreNot() throws IOException {
- club.stop("registrar1", "registrar2");
- club.stop(STORES);
- startStores();
- save(club, SHOW, "dan", 0);
+  @Test
+  void withoutTheLogStoresThatRestartAreReadyAndThoseOnCopiesAreNot() throws IOException {
+    club.stop("registrar1", "registrar2");
+    club.stop(STORES);
+    startStores();
+    save(club, SHOW, "dan", 0);
 
- club.stop(STORES);
- putCopiesBack();
- club.start(STORES);
- soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(NOT READY[^\n]*learn from the control log.*){3}"));
- }
+    club.stop(STORES);
+    putCopiesBack();
+    club.start(STORES);
+    soon(
+        () ->
+            assertThat(club.lumen(3, "status"))
+                .containsPattern("(?s)(NOT READY[^\n]*learn from the control log.*){3}"));
+  }
 
- private List<String> exported() throws IOException {
+  private List<String> exported() throws IOException {
     MergedRead read = client.readAll();
     List<String> viewers =
         Stream.generate(read::next).takeWhile(Objects::nonNull).map(Entry::viewer).toList();
@@ -175,14 +179,20 @@ class RestoredFoldersTest {
     startStores();
   }
 
-  private void restartStoresOnCopies() throws IOException { club.stop(STORES); putCopiesBack(); startStores(); }
+  private void restartStoresOnCopies() throws IOException {
+    club.stop(STORES);
+    putCopiesBack();
+    startStores();
+  }
 
- private void putCopiesBack() throws IOException {
- for (String store : STORES) {
-  PathUtils.deleteDirectory(club.cluster().dataFolder(store));
-  Files.move(folder.resolve(store), club.cluster().dataFolder(store)); } }
+  private void putCopiesBack() throws IOException {
+    for (String store : STORES) {
+      PathUtils.deleteDirectory(club.cluster().dataFolder(store));
+      Files.move(folder.resolve(store), club.cluster().dataFolder(store));
+    }
+  }
 
-private void startStores() throws IOException {
+  private void startStores() throws IOException {
     club.start(STORES);
     soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(traces +ready.*){3}"));
   }

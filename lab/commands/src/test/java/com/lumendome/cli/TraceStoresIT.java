@@ -245,10 +245,12 @@ class TraceStoresIT {
       for (String store : List.of("traces1", "traces4")) {
         client.call(store, "POST", TraceServer.RESTORE_PATH, chunk("ann", 0).encode());
         client.call(store, "POST", TraceServer.RESTORE_PATH, chunk("bob", 0).encode());
+        client.call(
+            store, "POST", TraceServer.RESTORE_PATH, in(Digest.of(new byte[] {2}), "ann").encode());
       }
     }
     assertThat(said("traces", "delete", rig.clusterFile().toString(), "--viewer", "ann"))
-        .contains("Deleted 1 chunks");
+        .contains("Deleted 2 chunks");
     assertThat(said("traces", "delete", rig.clusterFile().toString(), "--show", SHOW.toString()))
         .contains("Deleted 1 chunks");
   }

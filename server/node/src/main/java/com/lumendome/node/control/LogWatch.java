@@ -32,8 +32,10 @@ final class LogWatch implements AutoCloseable {
   /** A member cannot vote without its disk, but a follower goes on in memory. */
   private final boolean needsDisk;
 
-/** A trace store that can prove its disk saves without the log, and says so itself if it cannot. */
-private final boolean needsLog;
+  /**
+   * A trace store that can prove its disk saves without the log, and says so itself if it cannot.
+   */
+  private final boolean needsLog;
 
   private final Supplier<CompletableFuture<LogHealth>> askLog;
   private final DiskProbe disk;
@@ -53,7 +55,7 @@ private final boolean needsLog;
     parts = node.parts();
     needsDisk = node.membership().self().role() == Role.REGISTRAR;
     needsLog = node.membership().self().role() != Role.TRACES;
-this.askLog = askLog;
+    this.askLog = askLog;
     disk = new DiskProbe(probeDisk);
     health = atStart;
     answer = CompletableFuture.completedFuture(atStart);

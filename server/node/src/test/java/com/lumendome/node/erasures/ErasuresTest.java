@@ -9,10 +9,12 @@ import com.lumendome.node.control.DenialHolder.Repeat;
 import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.control.Outcome;
+import com.lumendome.node.control.Proposer;
 import com.lumendome.node.erasures.ErasureChange.BanViewers;
 import com.lumendome.node.erasures.ErasureChange.EraseShow;
 import com.lumendome.node.erasures.ErasureChange.RestoreEras;
 import com.lumendome.node.erasures.ErasureChange.TakeOverStores;
+import com.lumendome.node.http.Json;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -21,6 +23,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +44,25 @@ class ErasuresTest {
     assertThat(List.of(erasures.bans("ann", other), erasures.bans("Ann", SHOW)))
         .containsOnly(false);
     assertThat(erasures.banCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aNameThatUnicodeOnlyComposesInAnotherWayIsAnotherViewers() {
+    commit(log, new BanViewers(List.of(Ban.of("\ufa19\u7530", Digest.ZERO).key()), false));
+    assertThat(
+            Stream.of("\ufa19\u7530", "\u795e\u7530")
+                .map(name -> Erasures.in(log).bans(name, SHOW)))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aQuarterOfAMillionBansFitTheLogsChangesAndOutlastASnapshot() throws IOException {
+    List<Ban> bans = IntStream.range(0, 260_000).mapToObj(i -> Ban.of("v" + i, SHOW)).toList();
+    for (BanViewers batch : BanViewers.inBatches(bans, false)) {
+      assertThat(Json.write(batch).length).isLessThan(Proposer.MAX_CHANGE_BYTES);
+      commit(log, batch);
+    }
+    assertThat(throughASnapshot().bansAfter(0, Integer.MAX_VALUE).equals(bans)).isTrue();
   }
 
   @Test
@@ -77,10 +99,7 @@ class ErasuresTest {
   @Test
   void aSnapshotHoldsAll() throws IOException {
     commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN, new EraseShow(ID, 1, "second"));
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    Erasures.in(log).save(new DataOutputStream(bytes));
-    Erasures loaded = Erasures.in(new MemoryLog("ours"));
-    loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    Erasures loaded = throughASnapshot();
     assertThat(loaded.summary()).isEqualTo(Erasures.in(log).summary());
     assertThat(loaded.fingerprint()).isEqualTo(Erasures.in(log).fingerprint()).isNotZero();
   }
@@ -107,5 +126,13 @@ class ErasuresTest {
 
   private static void commit(MemoryLog to, ErasureChange... changes) {
     Stream.of(changes).forEach(change -> change.proposeTo(to).join().orThrow());
+  }
+
+  private Erasures throughASnapshot() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Erasures.in(log).save(new DataOutputStream(bytes));
+    Erasures loaded = Erasures.in(new MemoryLog("ours"));
+    loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    return loaded;
   }
 }

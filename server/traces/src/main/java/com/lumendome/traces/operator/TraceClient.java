@@ -92,16 +92,19 @@ public final class TraceClient implements StorePages, AutoCloseable {
 
   private MergedRead readAll(List<List<String>> some, String options) throws IOException {
     String index = "log=" + erasures.index();
-String query = options + "&" + index;
+    String query = options + "&" + index;
     // The backup of a sealed group must be its last word.
     StorePages pages =
         (store, afterKey) ->
             page(store, afterKey, query + (cluster.member(store).sealed() ? "&sealed=1" : ""));
-    UnbrokenPages.Lineages lineages = store -> {
- // A store that has gone back to 0.6.1 would ignore the index in a page's query. This it refuses.
- call(store, "GET", TraceServer.ERASED_PATH + "?" + index, new byte[0]);
- return lineage(store); };
- return new MergedRead(some, new UnbrokenPages(some, pages, lineages), RESTART_WAIT);
+    UnbrokenPages.Lineages lineages =
+        store -> {
+          // A store that has gone back to 0.6.1 would ignore the index in a page's query. This it
+          // refuses.
+          call(store, "GET", TraceServer.ERASED_PATH + "?" + index, new byte[0]);
+          return lineage(store);
+        };
+    return new MergedRead(some, new UnbrokenPages(some, pages, lineages), RESTART_WAIT);
   }
 
   private long lineage(String store) throws IOException {
