@@ -217,7 +217,7 @@ class OperatorTasksIT {
 
     InProcess.lumen(file, 0, "keys rotate-nodes", "s3");
     assertThat(InProcess.lumen(file, 0, "validate"))
-        .containsPattern("s1 +2000 +19 min .* at most 60% full\\n")
+        .containsPattern("s1 +2000 +6501 +19 min .* at most 60% full\\n")
         .containsPattern("s3 .* at most 80% full; ONE-WAY: s1 does not");
     InProcess.lumen(file, 0, "keys export", "--out", draft + "/out");
     assertThat(draft.resolve("out/10.0.0.3/nodes").toFile().list()).containsExactly("s3.pem");
