@@ -32,6 +32,8 @@ Nobody can tell a dead machine from one that is cut off. So one of three things 
 | Leases with floors, as before | Some of each, and 12 to 36% of the link beside a dead machine |
 | **Fixed shares** | 25 to 50% of the link beside a dead machine, and the last 25 to 50% of the viewers that a healthy site could squeeze in |
 
+A site also takes fewer newcomers while a machine is down or drained. One of two machines with 12 viewers used to take 8 more at a site for 20, and now sends them to a neighbor. The router goes by the same parts.
+
 ## Wrong guesses
 
 - **"The machines need no word from each other."** For the link that holds. But after a failover the survivors hold the lost machine's viewers, and it returns empty. It would give their places to newcomers, and every rolling restart would raise the site's crowd by a share. So siblings still tell each other two numbers, ten times a second. They can only lower what a machine admits, so a lost or late one never overbooks anything.

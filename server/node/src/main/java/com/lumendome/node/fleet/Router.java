@@ -93,9 +93,6 @@ public final class Router {
   /** How many viewers each of this node's choices stands for. An origin sells by itself. */
   private final int doors;
 
-  /** The other machines of each one's site. */
-  private final List<List<String>> siblings;
-
   private final Map<String, List<String>> refuges = new ConcurrentHashMap<>();
 
   public Router(FleetMap map, FleetGossip gossip) {
@@ -105,7 +102,6 @@ public final class Router {
     boolean atSite = sites.stream().anyMatch(it -> it.id().equals(gossip.self()));
     doors = atSite ? Math.min(SITES_THAT_CHOOSE_ALIKE, sites.size()) : 1;
     distances = new SiteDistances(map);
-    siblings = sites.stream().map(it -> it.place().machinesWith(it.id()).without(it.id())).toList();
     booked = Stream.generate(SentViewers::new).limit(sites.size()).toList();
     sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
   }
@@ -272,19 +268,9 @@ public final class Router {
       return news != null && news.shows().baseShareOnDisk(show) > 0.5;
     }
 
-    /** A machine shares with its open siblings what the viewers at the closed ones leave. */
     private double capacityOf(int number) {
-      int left = sites.get(number).capacity();
-      int sharing = 1;
-      for (String sibling : siblings.get(number)) {
-        FleetGossip.News news = gossip.of(sibling, nowUs);
-        if (news != null && news.load().open()) {
-          sharing++;
-        } else if (news != null) {
-          left -= news.load().viewers();
-        }
-      }
-      return (double) Math.max(1, left) / sharing;
+      FleetMap.Entry site = sites.get(number);
+      return (double) site.capacity() / site.place().machinesWith(site.id()).count();
     }
 
     SiteChoice of(int number) {

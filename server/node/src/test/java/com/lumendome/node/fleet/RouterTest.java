@@ -126,9 +126,9 @@ class RouterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void theMachinesThatAreLeftHaveTheSitesWholeCapacity(boolean dead) {
+  void aMachineThatIsLeftGetsAsManyAsItsOwnPlacesHold(boolean dead) {
     start(osloAndSydney(2));
-    loads.put("m0", new SiteLoad(true, 12, 0));
+    loads.put("m0", new SiteLoad(true, 2, 0));
     loads.put("m1", new SiteLoad(dead, 0, 0));
     down.addAll(dead ? Set.of("m1") : Set.of());
     run(6);
