@@ -110,6 +110,7 @@ the fix, what was tried in vain, and its test.
 | [Shards](shards.md) | A site on many cores, each shard on its sockets' thread |
 | [The machines of a site](machines-of-a-site.md) | Leased slices of one link, floors, and what spin found |
 | [Fixed shares](fixed-shares.md) | Equal parts from the log replace the keeper, for 0.04 dB |
+| [Admission by thresholds](admission-by-thresholds.md) | Three thresholds for each share, and why needs are still checked |
 | [Overload loops](overload-loops.md) | A site that is behind sends no second copies |
 | [The ticket rush](ticket-rush.md) | Native RSA, and ES256 |
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |

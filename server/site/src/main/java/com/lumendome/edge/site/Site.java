@@ -522,7 +522,6 @@ public final class Site implements PeerMachine {
     shards.all().forEach(shard -> shard.finished.forEach(it -> review(it, nowUs)));
     cutOff = shards.mostlyCutOff();
     reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
-    admission.reachesRegistrars(reachesRegistrars);
     hasHeardRegistrars = hasHeardRegistrars || seats.firstGroupAnswers(nowUs);
     roster.tick(nowUs);
     seats.tick(nowUs);
@@ -537,8 +536,7 @@ public final class Site implements PeerMachine {
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
-    admission.measured(network.carriedBytesPerSecond());
-    admission.review(nowUs);
+    admission.review(reachesRegistrars, network.carriedBytesPerSecond(), nowUs);
     line.tick(nowUs);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);

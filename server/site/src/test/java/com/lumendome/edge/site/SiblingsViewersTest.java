@@ -191,6 +191,17 @@ class SiblingsViewersTest {
     assertThat(admitted(names("v", 100), LAST_RESORT)).hasSize(10 + 12 / 2);
   }
 
+  @Test
+  void aWellSiblingsViewersAreTakenOnTheirWordAsFarAsItsCrashCouldSendThem() {
+    rig.site.neighbors(Map.of("sibling", "ws://sibling", "s2", "ws://s2"));
+    siblingHolds(names("far", 30));
+    Offer roomForOne = new Offer(Room.NEWCOMERS, 1, 1);
+    words.add(Map.entry("s2", SiteReport.of(Condition.WELL, roomForOne, List.of()).encode()));
+    run(100);
+
+    assertThat(admitted(names("far", 30), LAST_RESORT)).as("beside the usual 5").hasSize(5 + 12);
+  }
+
   private byte[] lastLoad() {
     return rig.toNeighbors.stream().filter(SiblingLoads::handles).toList().getLast();
   }

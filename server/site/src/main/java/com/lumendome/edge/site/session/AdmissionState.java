@@ -2,7 +2,7 @@ package com.lumendome.edge.site.session;
 
 import java.util.List;
 
-/** On what ground a viewer is at a site. {@code Admission} keeps it up to date. */
+/** On what ground a viewer is at a site. {@code Occupancy} keeps it up to date. */
 public final class AdmissionState {
   /** After so long on the base layer alone, a viewer is better off trying elsewhere again. */
   private static final long BASE_ONLY_STAY_US = 10_000_000;
