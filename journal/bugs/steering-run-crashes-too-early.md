@@ -10,4 +10,6 @@
 
 That let steering take 25 s for any reason. So a host with no guests at 7 s now fails the test after one more round, unless it says that it is short of CPU or of sources.
 
-**Test.** The same, with `OnceGuestsAreSeated`.
+The crash then met no move, which the old one could. So a twin now crashes the host at the moment when a guest has come and has no seat yet, and the simulator tries each 50 ms of a move.
+
+**Test.** The same, with `OnceGuestsAreSeated`; `RunIT.alsoWhenItDiesAmidTheirMoves`; and `CrashCountsTest.theyLoseNothingWheneverInTheirMovesItDies`.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.lab.report.ReportJson;
+import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -31,6 +32,26 @@ class CrashCountsTest {
     assertThat(report.at("/steering/moves").asInt()).isEqualTo(3);
     assertThat(report.at("/steering/home").asInt()).isZero();
     assertThat(report.at("/failover/moved").asInt()).isEqualTo(4);
+  }
+
+  /** The crash comes at each step of the first moves, from the offer to the first grant. */
+  @Test
+  void theyLoseNothingWheneverInTheirMovesItDies() throws IOException {
+    simulate(CrashScenarios.A_FULL_SITES_HOST_DIES);
+    long welcomeUs = CrashedSite.firstMoveUs(folder.resolve("out"), "s2");
+    int amidMoves = 0;
+    for (long atUs = welcomeUs - 150_000; atUs < welcomeUs + 250_000; atUs += 50_000) {
+      Folders.delete(folder.resolve("out"));
+      JsonNode report =
+          simulate(
+              CrashScenarios.A_FULL_SITES_HOST_DIES.replace("at_s: 7", "at_s: " + atUs / 1e6));
+
+      assertThat(report.at("/quality/stall_s").doubleValue()).isZero();
+      assertThat(report.at("/steering/viewers_at_end/s1").asInt()).isEqualTo(9);
+      CrashedSite host = CrashedSite.read(folder.resolve("out"), "s2");
+      amidMoves += host.perhaps() > host.surely() ? 1 : 0;
+    }
+    assertThat(amidMoves).isGreaterThan(4);
   }
 
   @Test

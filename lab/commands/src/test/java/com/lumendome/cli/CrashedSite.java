@@ -39,6 +39,16 @@ record CrashedSite(long surely, long perhaps) {
         sites.stream().filter(last -> last.contains(site)).count());
   }
 
+  /** When a player whose home is another site was first welcomed there, in a simulated run. */
+  static long firstMoveUs(Path out, String site) throws IOException {
+    return players(out).values().stream()
+        .flatMap(lines -> lines.stream().filter(line -> line[0].equals("welcome")).skip(1))
+        .filter(welcome -> welcome[3].equals(site))
+        .mapToLong(welcome -> Long.parseLong(welcome[1]))
+        .min()
+        .orElseThrow();
+  }
+
   void assertItsViewersNumber(long failedOver) {
     assertThat(failedOver).as("viewers that failed over").isPositive().isBetween(surely, perhaps);
   }

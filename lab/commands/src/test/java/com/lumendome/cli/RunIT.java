@@ -121,6 +121,26 @@ class RunIT {
 
   @Test
   @Tag("alone")
+  void alsoWhenItDiesAmidTheirMoves() throws Exception {
+    write(
+        CrashScenarios.A_FULL_SITES_HOST_DIES
+            .replace("duration_s: 11", "duration_s: 20")
+            .replace("at_s: 7", "at_s: 1"));
+    RunPlan plan =
+        new RunPlan(folder.resolve("scenario.yaml"), "lumen", List.of(), 1, false, 1, null);
+
+    JudgedRun run =
+        new Runner(plan, NetworkMode.LOOPBACK, folder.resolve("out"), new AmidGuestsMoves()).run();
+
+    assertThat(run.summary()).contains("Every promise held.");
+    CrashedSite host = CrashedSite.read(folder.resolve("out"), "s2");
+    assertThat(host.perhaps()).as("with those who were moving").isGreaterThan(host.surely());
+    assertItsViewersFailedOver("s2");
+    assertThat(json("report.json").at("/steering/viewers_at_end/s1").asInt()).isEqualTo(9);
+  }
+
+  @Test
+  @Tag("alone")
   void aRunWithSlowClocksPlaysASiteAtRealSizeBesideSmallOnes() throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     write(CrashScenarios.ONE_SITE_AT_REAL_SIZE);
