@@ -12,6 +12,15 @@
 
 **Failed attempt.** With the silence alone removed, 3 of 4 cold rehearsals on shared cores still failed.
 
-**Cost.** On slow cores an edge is ready up to 1.5 s later.
+**That wait was a raised limit,** and went in 0.7.0. The site now waits out no lease at its start, and three stand-ins play alone for 0.9 s before the other 97 come, so a sale's code is loaded before the joins take the CPU. Each cell is how many of four cold rehearsals on two cores had sold by 1.5 s, with nobody refused.
 
-**Test.** `RehearsalTest`, which judges the first rehearsal again. Its text is that of 0.6.0, but the rehearsal now allows 3 s for a sale, where it looked once, at 1.5 s. In cold JVMs on two cores, taken in turn, its conditions held in 4 of 8 rehearsals before and 8 of 8 after. On two cores that other work saturated, they held in 3 of 6 and 5 of 6; in that last failure the site refused stand-ins for lack of CPU.
+| Without the wait, and with | Idle cores | Beside two busy loops |
+|---|---|---|
+| Nothing else | 4 | 1 |
+| No lease to wait out | 3 | 0 |
+| That, and no regard for late work | 3 | 2 |
+| **No lease to wait out, and three who play alone first** | 4 | 4 |
+
+So the guesses that the lease or the CPU governor held the sale up were wrong.
+
+**Test.** `RehearsalTest`, which judges the first rehearsal again. It looks once, at 1.5 s. In cold JVMs on two cores, taken in turn, its conditions held in 4 of 8 rehearsals before the wait and 8 of 8 with it. On two cores that other work saturated, they held in 3 of 6 and 5 of 6; in that last failure the site refused stand-ins for lack of CPU.

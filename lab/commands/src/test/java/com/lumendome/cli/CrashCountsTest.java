@@ -43,8 +43,7 @@ class CrashCountsTest {
     for (long atUs = welcomeUs - 150_000; atUs < welcomeUs + 250_000; atUs += 50_000) {
       Folders.delete(folder.resolve("out"));
       JsonNode report =
-          simulate(
-              CrashScenarios.A_FULL_SITES_HOST_DIES.replace("at_s: 7", "at_s: " + atUs / 1e6));
+          simulate(CrashScenarios.A_FULL_SITES_HOST_DIES.replace("at_s: 7", "at_s: " + atUs / 1e6));
 
       assertThat(report.at("/quality/stall_s").doubleValue()).isZero();
       assertThat(report.at("/steering/viewers_at_end/s1").asInt()).isEqualTo(9);

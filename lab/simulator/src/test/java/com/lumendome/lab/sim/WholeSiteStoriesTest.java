@@ -126,9 +126,9 @@ class WholeSiteStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, oslo-1", "2, oslo-2", "3, oslo-3"})
-  void machinesThatAreLongPartedDoNotBothGiveTheFreePlacesAway(int edges, String machine)
-      throws IOException {
+  @CsvSource({"2, oslo-1, 41", "2, oslo-2, 41", "3, oslo-3, 54"})
+  void machinesThatAreLongPartedDoNotBothGiveTheFreePlacesAway(
+      int edges, String machine, int inTheCut) throws IOException {
     String fault =
         "faults: [{at_s: 5, do: isolate, from: cluster, for_s: 18, target: %s}]".formatted(machine);
 
@@ -136,7 +136,7 @@ class WholeSiteStoriesTest {
         scenario(
             besideBergen(edges) + fault, names(160), n -> n < 120 ? 3 + n * 0.15 : n * 0.2, 40));
 
-    assertThat(welcomedByOslo(21)).as("before the cut ends").isLessThanOrEqualTo(80);
+    assertThat(welcomedByOslo(21)).as("before the cut ends").isEqualTo(inTheCut);
     assertThat(welcomedByOslo(39)).isEqualTo(80);
   }
 

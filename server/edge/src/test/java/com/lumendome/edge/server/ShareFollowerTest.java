@@ -1,12 +1,14 @@
 package com.lumendome.edge.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.LocalCluster;
 import com.lumendome.node.config.MapEdition;
+import com.lumendome.node.config.SiteMachines;
 import com.lumendome.node.control.FormatGate;
 import com.lumendome.node.control.MemoryLog;
 import com.lumendome.node.map.MapState;
@@ -99,6 +101,15 @@ class ShareFollowerTest {
 
     FormatGate.pass(log).join().orThrow();
     assertThat(upgraded.rate()).isEqualTo(100.0 / machines);
+  }
+
+  @Test
+  void aLinkWhoseSharesCouldServeNobodyIsRefused() {
+    SiteMachines pair = new SiteMachines("oslo", List.of("m1", "m2"));
+
+    assertThat(MachineShare.of(pair, "m1", 40_000, 2).rate()).isEqualTo(20_000);
+    assertThatThrownBy(() -> MachineShare.of(pair, "m1", 39_999, 2))
+        .hasMessageContaining("at least 0.32");
   }
 
   /** As with {@code map apply}, an edit is confirmed only once every copy has it. */

@@ -78,7 +78,8 @@ final class Admission {
   /**
    * Call it at each tick.
    *
-   * @param carriedBytesPerSecond what the network is found to carry, whatever the link is said to be
+   * @param carriedBytesPerSecond what the network is found to carry, whatever the link is said to
+   *     be
    */
   void review(boolean reachesRegistrars, double carriedBytesPerSecond, long nowUs) {
     parted = !reachesRegistrars && siblings.anyIsSilent();
@@ -287,7 +288,10 @@ final class Admission {
   }
 
   private double baseRateForGuests() {
-    double own = held.baseRate - held.guestsBaseRate + Math.max(0, limits.places() - held.own()) * usualBaseRate;
+    double own =
+        held.baseRate
+            - held.guestsBaseRate
+            + Math.max(0, limits.places() - held.own()) * usualBaseRate;
     return Math.min(rateBesideSiblings(usualBaseRate), limits.baseRate() - reserveRate()) - own;
   }
 

@@ -82,6 +82,11 @@ final class Rehearsal {
   static final Duration LENGTH = Duration.ofSeconds(3);
 
   private static final Duration HALF = LENGTH.dividedBy(2);
+
+  /** A few play alone for a while, so that a cold JVM loads a sale's code before the joins'. */
+  private static final int FIRST_VIEWERS = 3;
+
+  private static final Duration ALONE = Duration.ofMillis(900);
   private static final Duration TICK = Duration.ofNanos(LinkBudget.TICK_US * 1_000);
   private static final double WIRE_BYTES_PER_SECOND =
       2 * VIEWERS * SiteSpec.MBPS_A_VIEWER * 1e6 / 8 * BYTE_SCALE;
@@ -157,9 +162,10 @@ final class Rehearsal {
         Optional<SslContext> dialTls = tls.map(_ -> clientTls);
         for (int number = 0; number < VIEWERS && !over.getAsBoolean(); number++) {
           connect(number, false, port.address(), dialTls, clients);
-          Thread.sleep(HALF.dividedBy(VIEWERS));
+          Thread.sleep(
+              number == FIRST_VIEWERS - 1 ? ALONE : HALF.minus(ALONE).dividedBy(VIEWERS - 1));
         }
-        SiteStatus status = awaitSale(loop, driver.site(), over);
+        SiteStatus status = Answers.await(loop.call(_ -> driver.site().status()));
         // Only now, since a site that is short of CPU sells nothing, and its auction stays cold.
         Semaphore places = new Semaphore(PASSERS_BY);
         long endUs = nowUs() + HALF.toNanos() / 1_000;
@@ -175,20 +181,6 @@ final class Rehearsal {
       }
     } finally {
       clients.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-    }
-  }
-
-  /** On slow cores the joins leave no CPU to sell for a moment. It waits {@link #HALF} at most. */
-  private static SiteStatus awaitSale(MachineLoop loop, Site site, BooleanSupplier over)
-      throws IOException, InterruptedException {
-    long endUs = nowUs() + HALF.toNanos() / 1_000;
-    while (true) {
-      SiteStatus status = Answers.await(loop.call(_ -> site.status()));
-      boolean sells = status.seated() > 0 && status.grantedRate() > 0;
-      if (sells || nowUs() >= endUs || over.getAsBoolean()) {
-        return status;
-      }
-      Thread.sleep(TICK);
     }
   }
 
@@ -210,8 +202,10 @@ final class Rehearsal {
             Map.of("neighbor", "ws://neighbor.invalid"),
             RehearsalBackend.SEATS,
             List.of(RehearsalBackend.STORES));
+    // It had no earlier life, whose grants a site waits out for a lease.
+    long startedUs = nowUs() - RehearsalBackend.SEATS.leaseUs();
     return new SiteDriver(
-        log -> new Site(config, new Site.Ports(cache, peers, log, allocator, shards), nowUs()),
+        log -> new Site(config, new Site.Ports(cache, peers, log, allocator, shards), startedUs),
         loop,
         outbox,
         shards,

@@ -55,8 +55,7 @@ public final class SiteReport {
   final int heardViewers;
   private final long[] keys;
 
-  private SiteReport(
-      Condition condition, Offer offer, int heardViewers, long[] keys) {
+  private SiteReport(Condition condition, Offer offer, int heardViewers, long[] keys) {
     this.condition = condition;
     this.offer = offer;
     this.heardViewers = heardViewers;

@@ -88,6 +88,11 @@ class NeighborWatchTest {
   }
 
   @Test
+  void nobodyCanDoBetterThanASiteWithNoNeighbor() {
+    assertThat(watch.othersMayDoBetter()).isFalse();
+  }
+
+  @Test
   void aNeighborThatHasJustComeBackIsNotReliedOnForFiveSeconds() {
     watch.change(Set.of("s2"));
     hear(1);
