@@ -3,7 +3,7 @@
 **The problem.** On real video we published that the strongest rival needs 1.8 times our link. But that rival has our tiles, and so our key frame in every tile every second, our lack of B frames, and our base layer.
 A service would send one plain stream. Two independent model studies measured that with scripts of their own: one had us at 0.78 to 0.97 of its link, and the other had us lose on three films of four. The project could reproduce neither.
 
-**The result.** At 4K we need 0.90 of the plain stream's link, and more than all of it to match its worst 1% of frames. [The manual](../docs/results/quality.md#against-an-untiled-stream) has each film. Any remedy is now to be judged by that figure.
+**The result.** At 4K we need 0.90 of the plain stream's link and at 8K 0.79, and on most films more than all of it to match its worst 1% of frames. [The manual](../docs/results/quality.md#against-an-untiled-stream) has each film. Any remedy is now to be judged by that figure.
 
 ## The films
 
@@ -75,6 +75,9 @@ AV1's rival has our tiles' preset, and was not tuned.
 Cells of 320 and 640 pixels agree with the plain code. The measuring run now turns that path off. The first guess had been windows that span two cells.
 
 A model looked at one frame each of the orchestra and the club, enlarged. The stream and level 3 both lose the wood's and the seats' texture, and could hardly be told apart. The base layer is plainly worse than both: faces and bows smear.
+
+The figures were taken before this release's changes to the player and the cache. Repeated after them, the choir with concert heads scored 42.06 for 42.07, and 39.53 for 39.70 in its worst frames.
+The first 8K film gave 0.70, and the second 0.91, so the guess that tiles always do far better at 8K was wrong: there the choir's best stream is only 4,800 wide. An 8K mosaic of the fireworks was begun, and stopped for lack of CPU before it had any score.
 
 ## What is still flattered
 
