@@ -46,7 +46,13 @@ A site also takes fewer newcomers while a machine is down or drained. One of two
 
 A keeper of 0.6.1 takes an upgraded machine for a silent one, and sets only its floor aside. So before the gate an upgraded machine keeps to the least floor of 0.6.1, and waits 1.5 s at its start, for which that floor may still be lent.
 
+On real processes, an upgraded machine beside a keeper of 0.6.1 had 36% of the link and the keeper 64%, also in a cut between them. Grants peaked at 87%, and nobody stalled.
+
 To take the full share as soon as every sibling is heard to be new would blur the site for less long. It was not built: a sibling may go back to 0.6.1 before the gate, and in a cut nobody would hear of it.
+
+## Random schedules
+
+In 500 tame schedules from seed 3,100,000,000, two viewers started late, and none stalled in mid-play. Release 0.6.1 fails five of them, by other draws. That shows no harm, and is too few to show a gain.
 
 ## Not built
 

@@ -47,11 +47,20 @@ It also needs nothing of the player, so it protects a site from old clients and 
 
 | Overload | Result |
 |---|---|
-| An outage of 8 s at sites on their whole links | Recovered before, and does now |
-| The same at a byte scale of 0.01, where base layers take 55% of the link | Stalls ended 10 s after it, and end after 5 s. The picture needed over 30 s, and needs 25 |
-| The same at two sites of 300 viewers on one core each | Stalls end after 2 s, and the picture is back after 25 s |
+| An outage of 30 or 55 s on half the links | Stalls end after 2 and 3 s, and the picture is back after 20 |
+| An outage of 8 s at two such sites of 120 viewers | Stalls end after 2 s |
+| The same at five sites on their whole links | Stalls ended after 4 s, and end after 1 |
+| The same at a byte scale of 0.01, where base layers take 55% of the link | Stalls ended after 10 s, and end after 8. The picture needed over 40 s, and needs about 30 |
+| The same at two sites of 300 viewers on one core each | Stalls end after 3 s, and the picture is back after 25 |
 | The same at a lone site | It has no second source, and recovered before |
 | A region that is lost for 35 s, while its viewers do not fit the others | Stalls end 3 to 6 s after it is back |
 | A cold start behind origins of 15 Mbps, with six shows | Stalls end after 4 s |
+
+On real processes, the first case now has no stall from 2 s after the outage. Its sharp bytes are at 80% of their former rate between 12 and 22 s after it.
+
+## What is left
+
+- Where base layers need over 80% of what the network carries, buffers refill slowly. In eight runs stalls ended 3 to 9 s after the outage, but one had a stall of 1 s after 24 s, and sharp tiles took over 30 s.
+- At a byte scale of 0.1, that cold start behind narrow origins had not recovered after 40 s, with or without the rule. Without the crash it stalls only at its start. A segment's index does not shrink with the scale, which may be the cause. It was not traced.
 
 **Test.** `OverloadStoriesTest`.
