@@ -10,4 +10,4 @@
 
 **Cost.** A player that opens during the slip replays, and then holds its picture until the showing comes to it.
 
-**Test.** `aClockThatIsBrieflyPastTheEndDoesNotEndTheShowing`, in `ShowingClockTest` and `BrowserShowingClockIT`.
+**Test.** `aClockThatIsBrieflyPastTheEndDoesNotEndTheShowing`, in `ShowingClockTest`.

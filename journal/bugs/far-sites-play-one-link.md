@@ -19,4 +19,4 @@
 
 On two real edges that were no neighbors, the older player was stopped 1.9 s after the newer came.
 
-**Tests.** `RivalStoriesTest`, `ClaimExchangeTest`, `CutOffRivalsTest` and `BrowserRulesIT.aPageWithoutRegistrarsGivesWayToAHigherRivalAtAnotherSite`.
+**Tests.** `RivalStoriesTest`, `ClaimExchangeTest` and `CutOffRivalsTest`.

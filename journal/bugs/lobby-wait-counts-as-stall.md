@@ -10,4 +10,4 @@
 
 **Cost.** A viewer of a showing whom no site ever welcomes reports no stall, since only a welcome brings the start.
 
-**Test.** `aSlowWayIntoTheLobbyIsNoStall`, in `ShowingClockTest` and `BrowserShowingClockIT`.
+**Test.** `aSlowWayIntoTheLobbyIsNoStall`, in `ShowingClockTest`.

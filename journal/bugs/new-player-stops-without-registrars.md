@@ -12,4 +12,4 @@
 
 **Cost.** Two players that begin within 2.8 s of each other take turns for the rest of that time. One that meets its rival only later than that is still judged by its counter, so the older may be the one that goes on.
 
-**Test.** `RivalPlayersTest.oneThatHasJustBegunWithoutRegistrarsPassesItsPredecessor`, and its twin in `BrowserRulesIT`.
+**Test.** `RivalPlayersTest.oneThatHasJustBegunWithoutRegistrarsPassesItsPredecessor`.

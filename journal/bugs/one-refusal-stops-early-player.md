@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `ObjectionsTest.norDoesItOutlastTheWaitForATicketThatAnotherSiteFindsOnlyEarly`, and `BrowserRulesIT.oneRefusalDoesNotStopAPageThatAnotherSiteFindsOnlyEarly`.
+**Test.** `ObjectionsTest.norDoesItOutlastTheWaitForATicketThatAnotherSiteFindsOnlyEarly`.

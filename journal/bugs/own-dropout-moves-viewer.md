@@ -10,4 +10,4 @@
 
 **Cost.** For a round trip or two, both sites may send the same base layer.
 
-**Test.** `RedialingTest.afterADropoutItRejoinsItsSiteThoughTheStandbyAnswersFirst`, and its twin in `BrowserRulesIT`.
+**Test.** `RedialingTest.afterADropoutItRejoinsItsSiteThoughTheStandbyAnswersFirst`.

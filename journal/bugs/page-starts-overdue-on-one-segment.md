@@ -8,4 +8,4 @@
 
 **Cost.** Such a start is later by the time that one more segment takes.
 
-**Test.** `BrowserRulesIT.anOverdueStartAtASiteThatIsShortOfCpuWaitsForItsSecondSegment`.
+**Test.** `StrainedSitesTest.anOverdueStartWaitsForItsSecondSegment`.

@@ -12,4 +12,4 @@
 
 **Cost.** The picture of the player that stays away does not sharpen after a turn of the head. Players of earlier releases still take turns.
 
-**Test.** `RivalPlayersTest.aPausedPlayerLeavesItsSiteToAnotherPausedOneUntilItIsResumed`, and its twin in `BrowserRulesIT`.
+**Test.** `RivalPlayersTest.aPausedPlayerLeavesItsSiteToAnotherPausedOneUntilItIsResumed`.

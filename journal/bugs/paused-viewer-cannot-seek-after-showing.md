@@ -10,4 +10,4 @@
 
 **Cost.** None is known.
 
-**Test.** `aViewerWhoIsPausedAtTheEndMaySeek`, in `ShowingClockTest` and `BrowserShowingClockIT`.
+**Test.** `aViewerWhoIsPausedAtTheEndMaySeek`, in `ShowingClockTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** With a ticket for a showing, the playhead does not move until the showing has had one chance to place it. That alone failed on a real site, which sent the start behind the first base layer. So the start now goes ahead of a burst's media.
 
-**Tests.** `SiteTest.aShowingsStartComesBeforeAnyBaseLayer` and `BrowserShowingClockIT.aRememberedPlaceIsNotPlayedThoughItsPictureComesWithTheManifest`.
+**Tests.** `SiteTest.aShowingsStartComesBeforeAnyBaseLayer` and `ShowingClockTest.aKeptPlaceIsNotPlayedThoughItsPictureComesWithTheManifest`.

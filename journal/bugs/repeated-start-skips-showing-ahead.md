@@ -8,4 +8,4 @@
 
 **Fix.** Only a start that differs is a correction. It costs nothing.
 
-**Test.** `aStartThatIsToldTwiceAfterASlowDialIsNoCorrection`, in `ShowingClockTest` and `BrowserShowingClockIT`.
+**Test.** `aStartThatIsToldTwiceAfterASlowDialIsNoCorrection`, in `ShowingClockTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** A Java player that opens after the end now plays, where it used to end at once.
 
-**Test.** `afterTheEndTheShowIsTheViewersToReplay`, in `ShowingClockTest` and `BrowserShowingClockIT`. `BrowserMessagesIT` reads the words.
+**Test.** `afterTheEndTheShowIsTheViewersToReplay`, in `ShowingClockTest`. `BrowserMessagesIT` reads the words.

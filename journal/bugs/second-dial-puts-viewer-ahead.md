@@ -12,4 +12,4 @@
 
 **Cost.** None is known.
 
-**Test.** `aSlowDialAtASiteThatDisagreesDoesNotPutTheViewerAheadOfIt`, in `ShowingClockTest` and `BrowserShowingClockIT`.
+**Test.** `aSlowDialAtASiteThatDisagreesDoesNotPutTheViewerAheadOfIt`, in `ShowingClockTest`.

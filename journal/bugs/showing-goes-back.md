@@ -12,4 +12,4 @@
 
 **Cost.** After a fast clock is corrected, viewers wait out its whole error.
 
-**Test.** `aViewerWhomACorrectionPutsAheadKeepsItsPictureUntilTheShowingComes`, in `ShowingClockTest` and `BrowserShowingClockIT`. `ShowingStoryTest` steps the clock both ways, by 0.2 s to an hour, while sites restart.
+**Test.** `aViewerWhomACorrectionPutsAheadKeepsItsPictureUntilTheShowingComes`, in `ShowingClockTest`. `ShowingStoryTest` steps the clock both ways, by 0.2 s to an hour, while sites restart.

@@ -10,4 +10,4 @@
 
 **Cost.** The one or two seconds in which a viewer rejoins after a long pause now count too, since it has no picture then.
 
-**Test.** `anOutageCountsInFullThoughThePlayheadJumpsAfterTheOthers`, in `ShowingClockTest` and `BrowserShowingClockIT`. `ShowingStoryTest` compares each viewer's stalls with its missing frames.
+**Test.** `anOutageCountsInFullThoughThePlayheadJumpsAfterTheOthers`, in `ShowingClockTest`. `ShowingStoryTest` compares each viewer's stalls with its missing frames.

@@ -14,4 +14,4 @@ To count every wait until the start is told was rejected. A slow way into the lo
 
 **Cost.** Two small messages for each waiting or standby connection of a showing.
 
-**Tests.** `aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart`, in `ShowingClockTest` and `BrowserShowingClockIT`, and two in `WaitingViewersTest`.
+**Tests.** `aViewerWhomNoSiteWelcomesStallsFromTheShowingsStart`, in `ShowingClockTest`, and two in `WaitingViewersTest`.

@@ -10,4 +10,4 @@
 
 **Cost.** Such a start may take a second longer. The moves still count.
 
-**Test.** `RivalPlayersTest.oneThatOpensTogetherWithItsRivalDoesNotFleeToAnotherRegion`, and its twin in `BrowserRulesIT`.
+**Test.** `RivalPlayersTest.oneThatOpensTogetherWithItsRivalDoesNotFleeToAnotherRegion`.

@@ -12,4 +12,4 @@ The news must be a rise, so that a site which only this viewer cannot reach is n
 
 **Cost.** One more dial at each such return, which the budget still pays for.
 
-**Tests.** `ReturnedSiteTest`, and `BrowserRulesIT.aSilentSiteStartsAfreshOnceItIsSaidToHaveRoomAgain`.
+**Tests.** `ReturnedSiteTest`, and `KnownSitesTest.aSilentSiteStartsAfreshOnceItIsSaidToHaveRoomAgain`.

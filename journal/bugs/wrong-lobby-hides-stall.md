@@ -8,4 +8,4 @@
 
 **Fix.** The lobby excuses a wait only until play has begun.
 
-**Tests.** `aLostPictureIsAStallThoughAWrongClockSaysThatTheShowingHasYetToStart`, in `ShowingClockTest` and `BrowserShowingClockIT`, and `ShowingStoryTest`.
+**Tests.** `aLostPictureIsAStallThoughAWrongClockSaysThatTheShowingHasYetToStart`, in `ShowingClockTest`, and `ShowingStoryTest`.

@@ -135,6 +135,12 @@ public final class Player {
     failover.sites().returnTo(lastAddress);
   }
 
+  /** Says, before the first tick, that the clock waits for {@link #resume}. The buffer fills. */
+  public void openPaused() {
+    paused = true;
+    clock.pause();
+  }
+
   /** Makes the first picture due so much later, or sooner. A showing's start stays. */
   public void shiftStart(long byUs, long nowUs) {
     if (!showing.leads(nowUs)) {

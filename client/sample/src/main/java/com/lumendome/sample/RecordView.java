@@ -46,7 +46,7 @@ public final class RecordView {
     Viewing viewing = new Viewing(args[0], args[1]).trust(Path.of(args[2]));
     viewing.codecs(VideoCodec.values()).twoEyes();
     viewing.decoders(3, 960); // A Snapdragon 865's frames.
-    try (HeadsetPlayer player = viewing.open()) {
+    try (HeadsetPlayer player = viewing.prepare()) {
       new RecordView(player).writeTo(Path.of(args[3]));
       System.out.println(player.stats());
     }
@@ -64,6 +64,11 @@ public final class RecordView {
         decoders.add(new PipedDecoder(stream, this::keep));
       }
       System.out.println("Recording '" + show.title() + "' with " + decoders.size() + " decoders");
+      while (!player.isPrepared()) {
+        step();
+        Thread.sleep(4);
+      }
+      player.play();
       int sharpFrames = 0;
 
       for (long frame = 0; frame < show.length().toSeconds() * video.frameRate(); frame++) {

@@ -197,6 +197,22 @@ public final class DecodeSchedule<T> {
     return turn;
   }
 
+  /** Whether any decoder has had a frame. */
+  public boolean isInUse() {
+    return turns > 0;
+  }
+
+  /** Each tile's level, if a decoder has had its frame that is due now, and else 0. */
+  public byte[] decodedLevels() {
+    byte[] levels = new byte[Grid.TILES];
+    for (Clip clip : segments.getOrDefault(due / frameRate, Map.of()).values()) {
+      if (clip.part != BASE && clip.nextNumber() > due) {
+        levels[clip.part] = (byte) clip.level;
+      }
+    }
+    return levels;
+  }
+
   private void choose() {
     wanted.clear();
     int playing = due / frameRate;

@@ -99,6 +99,17 @@ final class DecoderFeed {
     }
   }
 
+  /** The most that can be on screen; null unless the application takes its frames from streams. */
+  byte @Nullable [] decodedLevels() {
+    Decoding real = decoding;
+    if (real == null) {
+      return null;
+    }
+    synchronized (real.schedule()) {
+      return real.schedule().isInUse() ? real.schedule().decodedLevels() : null;
+    }
+  }
+
   List<DecoderStream> streams() {
     Decoding real = decoding;
     return real == null ? List.of() : real.streams();

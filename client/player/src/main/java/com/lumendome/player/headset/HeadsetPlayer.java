@@ -5,6 +5,7 @@ import static com.lumendome.player.headset.Arguments.given;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
@@ -49,6 +50,7 @@ import org.jspecify.annotations.Nullable;
 public final class HeadsetPlayer implements AutoCloseable {
   private static final long CYCLE_US = 4_000;
   private static final long SAVING_S = 2;
+  private static final long PREPARED_US = 2 * Grid.SEGMENT_US;
 
   /** Longer times are cut to this, so that sums of them cannot overflow. */
   private static final long MAX_S = 1L << 40;
@@ -82,7 +84,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   private record Look(Pose pose, Lens lens) {}
 
-  HeadsetPlayer(Viewing viewing, Transport transport) {
+  HeadsetPlayer(Viewing viewing, Transport transport, boolean held) {
     this.transport = transport;
     feed = new DecoderFeed(viewing.decoders);
     codecs = viewing.codecs;
@@ -105,7 +107,7 @@ public final class HeadsetPlayer implements AutoCloseable {
             viewing.abilities());
     Wiring wiring = new Wiring();
     boolean late = viewing.delay.isNegative() && !viewing.position.isNegative();
-    long startAtUs = nowUs() + Math.max(0, micros(viewing.delay));
+    long startAtUs = nowUs() + (held ? 0 : Math.max(0, micros(viewing.delay)));
     player =
         new Player(
             config,
@@ -122,6 +124,9 @@ public final class HeadsetPlayer implements AutoCloseable {
       Duration untilStart =
           TicketText.untilShowing(viewing.ticket).orElse(Duration.ofSeconds(MAX_S));
       player.expectShowing(nowUs() + micros(untilStart));
+    }
+    if (held) {
+      player.openPaused();
     }
     plainAllowed = viewing.sites.get(0).startsWith("ws:");
     snapshot = snapshot(nowUs());
@@ -243,6 +248,23 @@ public final class HeadsetPlayer implements AutoCloseable {
     return snapshot.trouble();
   }
 
+  /** Whether the next two seconds of the show are in hand, or all that is left of it. */
+  public boolean isPrepared() {
+    Snapshot latest = snapshot;
+    long bufferedUs = latest.stats().bufferedUs();
+    long inHandToMs = (latest.stats().positionUs() + bufferedUs) / 1_000;
+    return bufferedUs >= PREPARED_US
+        || latest.show().filter(it -> inHandToMs >= it.length().toMillis()).isPresent();
+  }
+
+  /**
+   * Starts the clock of a player from {@link Viewing#prepare}. A first picture that is not there by
+   * then is a stall.
+   */
+  public void play() {
+    resume();
+  }
+
   /** Holds the picture, which goes on to sharpen wherever the head turns. */
   public void pause() {
     post(player::pause);
@@ -295,7 +317,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     } else {
       predictor.lens(look.lens());
       feed.look(look.pose(), look.lens());
-      player.pose(look.pose(), nowUs);
+      player.pose(look.pose(), feed.decodedLevels(), nowUs);
     }
     publish(nowUs);
     if (finishing && player.hasLeft()) {

@@ -230,10 +230,22 @@ public final class Viewing {
 
   /** Starts to connect, and returns at once. */
   public HeadsetPlayer open() {
+    return connect(false);
+  }
+
+  /**
+   * The same, but the clock waits for {@link HeadsetPlayer#play}, and not for the delay. Call it
+   * while a title screen shows, so that the dial and the first segments race against nothing.
+   */
+  public HeadsetPlayer prepare() {
+    return connect(true);
+  }
+
+  private HeadsetPlayer connect(boolean held) {
     if (transport != null && authorities != null) {
       throw new BadInputException("trust() does not apply to an application's own transport");
     }
     return new HeadsetPlayer(
-        this, transport != null ? transport : OkHttpTransport.trusting(authorities));
+        this, transport != null ? transport : OkHttpTransport.trusting(authorities), held);
   }
 }

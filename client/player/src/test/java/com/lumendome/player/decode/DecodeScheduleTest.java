@@ -50,6 +50,20 @@ class DecodeScheduleTest {
   }
 
   @Test
+  void tilesThatHaveArrivedAndFindNoDecoderDoNotCountAsDecoded() {
+    open(3, 150);
+    see(0, 24);
+    arrive(0, 0, 24, LARGE);
+    assertThat(schedule.isInUse()).isFalse();
+    play(900);
+
+    byte[] levels = schedule.decodedLevels();
+    assertThat(schedule.isInUse()).isTrue();
+    assertThat(IntStream.range(0, Grid.TILES).map(tile -> levels[tile]).filter(it -> it > 0))
+        .containsExactly(LARGE, LARGE, LARGE);
+  }
+
+  @Test
   void av1TilesGoThroughTheirDecodersOneAfterAnotherAndStartASecondAhead() {
     VideoFormat h264 = DecodePlanTest.EIGHT_K;
     VideoFormat av1 =

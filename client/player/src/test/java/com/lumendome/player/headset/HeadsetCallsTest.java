@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Pose;
@@ -44,6 +45,26 @@ class HeadsetCallsTest implements Transport.Socket {
             .isInstanceOf(BadInputException.class)
             .hasMessageContaining("another showing");
       }
+    }
+  }
+
+  @Test
+  void aPreparedPlayerDialsAtOnceAndItsWaitIsAStallOnlyFromPlay() throws InterruptedException {
+    CountDownLatch dials = new CountDownLatch(2);
+    viewing.startAt(Duration.ZERO, Duration.ofHours(1));
+    viewing.transport(
+        (_, _) -> {
+          dials.countDown();
+          return this;
+        });
+    try (HeadsetPlayer player = viewing.prepare()) {
+      assertThat(dials.await(60, SECONDS)).isTrue();
+      assertThat(player.stats().stalledUs()).isZero();
+      assertThat(player.state()).isEqualTo(PlaybackState.PAUSED);
+      assertThat(player.isPrepared()).isFalse();
+
+      player.play();
+      await().until(() -> player.stats().stalledUs() > 0);
     }
   }
 
