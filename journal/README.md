@@ -84,6 +84,8 @@ the fix, what was tried in vain, and its test.
 | [Fair bench](fair-bench.md) | Mix predictors and allocators, repeat over seeds, and play fewer links |
 | [Making `compare` faster](compare-speed.md) | Small auctions, a pruned planner and huge pages, with the same results |
 | [Browser video](browser-video.md) | Decode in a worker, never mix two instants, and port the predictor whole |
+| [One player](one-player.md) | Compile the Java player for the browser, and hash in Java |
+| [True records](true-records.md) | Score what was drawn, answer a goodbye with a report, and blame no site for a device |
 | [Control log](control-log.md) | MicroRaft in the first registrars, and how a member with an old or empty disk is kept from voting |
 | [The log's start](log-start.md) | Two sure members, or every node, or the operator's word; a skipped node hands its denials back |
 | [Ids of revocations](revocation-ids.md) | A ticket names the revocations that it follows, and a key is retired by a commit |
