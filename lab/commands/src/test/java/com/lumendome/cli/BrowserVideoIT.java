@@ -51,14 +51,14 @@ class BrowserVideoIT {
   @BeforeAll
   static void start() throws Exception {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/ffmpeg")), "needs ffmpeg");
+    PatternFilm.write(folder.resolve("film.mkv"));
+    LiveCluster.create(folder, 1, 2, file -> file.replace("security: tls", "security: plain"));
+    Launched.lumen(folder, "publish", "cluster.yaml", "film", "--video", "film.mkv").exitsWith(0);
     browser = new Browser("--enable-unsafe-swiftshader");
     browser.resize(WIDTH, HEIGHT);
     browser.beforeEachPage(Files.readString(PROBE));
     browser.beforeEachPage(VideoPage.PLAY_IN_A_LOOP);
-    PatternFilm.write(folder.resolve("film.mkv"));
-    cluster =
-        LiveCluster.start(folder, 1, file -> file.replace("security: tls", "security: plain"));
-    Launched.lumen(folder, "publish", "cluster.yaml", "film", "--video", "film.mkv").exitsWith(0);
+    cluster = LiveCluster.up(folder);
   }
 
   @AfterEach

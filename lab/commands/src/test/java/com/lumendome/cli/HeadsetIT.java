@@ -300,7 +300,8 @@ class HeadsetIT {
   @Test
   void anUntrustedSiteIsNamedAsTheTrouble() throws Exception {
     try (HeadsetPlayer player = new Viewing(cluster.ticket("cat"), cluster.address("s1")).open()) {
-      await(() -> player.trouble().isPresent());
+      // Until a slow handshake has failed, all that is known is that no site answers.
+      await(() -> player.trouble().filter(it -> !it.equals("no site answers")).isPresent());
       assertThat(player.trouble().orElseThrow()).contains("certification path");
     }
   }

@@ -23,6 +23,13 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
 
   static LiveCluster start(Path folder, int showSeconds, int sites, UnaryOperator<String> edit)
       throws IOException, InterruptedException {
+    create(folder, showSeconds, sites, edit);
+    return up(folder);
+  }
+
+  /** Starts nothing, so that a test can encode a film while no node takes its cores. */
+  static void create(Path folder, int showSeconds, int sites, UnaryOperator<String> edit)
+      throws IOException, InterruptedException {
     int port = LocalCluster.freePorts(LocalCluster.ports(Math.max(3, sites)));
     Launched.lumen(folder, "init", folder, "--port", port, "--sites", sites, "--byte-scale", "0.05")
         .exitsWith(0);
@@ -34,6 +41,9 @@ record LiveCluster(Path folder, Launched up) implements AutoCloseable {
         edit.apply(Files.readString(file)).replaceAll("(?m)^( +)link_mbps: .*", "$0\n$1" + small));
     Launched.lumen(folder, "publish", "cluster.yaml", "encore", "--seconds", showSeconds)
         .exitsWith(0);
+  }
+
+  static LiveCluster up(Path folder) throws IOException, InterruptedException {
     LiveCluster cluster = new LiveCluster(folder, Launched.lumen(folder, "up", "cluster.yaml"));
     cluster.up.awaitOutput("nodes are ready");
     return cluster;
