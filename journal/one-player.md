@@ -52,7 +52,9 @@ The figure of 182 is the core's alone, and the others are the whole script's. We
 | The first whole build | 1,358, 1,138, 1,139 | 1,634, 1,550, 1,626 | 276, 412, 487 |
 | No checks of indexes; 114 kB; the view's tables are made after the first dial | 1,316, 1,240, 1,254 | 1,534, 1,586, 1,501 | 218, 346, 247 |
 | The stadium is painted at the welcome, and not before the dial | 1,403, 1,360, 1,558 | 1,243, 1,927, 1,408 | -160, 567, -150 |
-FINALROW
+| The same again, on a quieter machine | 1,481, 1,356, 1,214 | 1,286, 1,408, 1,361 | -195, 52, 147 |
+
+In the final form the picture came 44 ms later on average, over six pairs. One pair missed the limit, while the rest of the machine was heavily overloaded; we did not trace it.
 
 The download alone costs 0.13 s. We expected nothing else, but a profile showed 390 ms in the tables of tile shares, of which TeaVM's checks of indexes were over half. Without them the tables take about 130 ms. The codecs read through `ByteBuffer`, which checks for itself.
 
@@ -72,7 +74,7 @@ No frame is lost, but 80 Mbps now takes a ninth of the page's thread. A phone th
 
 ## The build
 
-TeaVM's Maven plugin has no way to skip a build. Ant's `uptodate` runs a small program in its place, only when the player or the two core modules have changed. BUILDTIME
+TeaVM's Maven plugin has no way to skip a build. Ant's `uptodate` runs a small program in its place, only when the player or the two core modules have changed. That takes about 5 s.
 
 ## What is still written twice
 
@@ -80,4 +82,4 @@ The decoders' schedule and the rewriting of H.264 headers (`schedule.js`, `turns
 
 ## Eased tests
 
-Four tests had been eased for 0.6.1, after they failed on slow cores. `BrowserVideoIT` and `StereoShowIT` have two cores again. `BrowserViewerIT`'s tests of a frozen site and of a balancer have cold neighbors and a full picture again. EASED The frozen site's test still waits until that site does not call itself short of CPU, since such a site is by design not left on a standby's word.
+Four tests had been eased for 0.6.1, after they failed on slow cores. `BrowserVideoIT` and `StereoShowIT` have two cores again. `BrowserViewerIT`'s tests of a frozen site and of a balancer have cold neighbors and a full picture again. `StereoShowIT` and `BrowserViewerIT` then passed in each of three and two runs. `BrowserVideoIT` failed in two of three, both times beside other heavy work, and neither in what it judges: its film's encoding passed 180 s, and its decoding of every clip for comparison passed 40 s. It now encodes before the nodes start, and decodes each clip once, with the page's own decoders stopped. The frozen site's test still waits until that site does not call itself short of CPU, since such a site is by design not left on a standby's word.

@@ -26,7 +26,7 @@ Only the last was built. The site already kept the socket for a second after a g
 
 We first thought to end the record at the goodbye and reopen it for the report. A connection that had not yet reported would then have left an estimated piece too, which could be added to the report's time. So the record ends at the report, or at the close.
 
-SUPERSEDED
+With two Java players 5 s apart, six superseded viewings were recorded at 44.1 to 45.1 dB, beside 42.9 to 45.1 for two of their successors. On 0.6.1, two such viewings had no quality at all, since their only report came before play.
 
 **Limit.** A device that crashes, or whose connection is dead, sends nothing. Its last seconds are estimated from its bids, and their quality from the earlier reports.
 

@@ -18,13 +18,14 @@ const COUNTING = `
 
 const hash = planes => planes.reduce((sum, byte) => (Math.imul(sum, 31) + byte) | 0, 0);
 const [sentClips, tilePictures] = [[], []];
-let setup;
+let [setup, tileWorker] = [];
 
 window.Worker = class extends Worker {
   constructor(url, options) {
     const counted = String(url).endsWith('/worker.js');
     super(counted ? URL.createObjectURL(new Blob([`import '${url}';${COUNTING}`], { type: 'text/javascript' })) : url, options);
     if (!counted) return;
+    tileWorker = this;
     this.addEventListener('message', ({ data: { part, frame } }) => part >= 0 && tilePictures.push(`${part} ${frame.number} ${hash(frame.planes)}`));
   }
 
@@ -42,9 +43,12 @@ window.tilePictureCount = () => tilePictures.length;
 /** How many pictures of tiles the page was given, and those that differ from every clip of their tile, each decoded alone. */
 window.checkTilePictures = async () => {
   window.requestAnimationFrame = () => {}; // A decoder waits for this thread after each frame, so drawing would slow the check.
+  tileWorker.terminate(); // So would its further pictures.
   const [{ chunks }, { copyPlanes }] = await Promise.all(['format', 'planes'].map(name => import(new URL(`video/${name}.js`, location))));
   const [given, own, rate] = [[...tilePictures], new Set(), setup.format.frameRate];
-  for (const { segment, part, bytes } of [...sentClips]) {
+  // A film in a loop sends the same clip again and again.
+  const clips = new Map(sentClips.map(clip => [`${clip.segment} ${clip.part} ${clip.level}`, clip]));
+  for (const { segment, part, bytes } of clips.values()) {
     const copies = [];
     const take = async picture => {
       const planes = new Uint8Array(1.5 * picture.visibleRect.width * picture.visibleRect.height);
