@@ -13,3 +13,5 @@ Two more failed once each in later runs. Their causes are read, and were not rep
 **`BrowserViewerIT#aSiteIsKnownByItsIdBehindABalancer`** counted two moves for one. A page rightly leaves a site that is slow to start it, so the test now warms the neighbors and draws a small picture. It still allows exactly one move. A draft that counted only from the close was undone, since a second reader found it weaker.
 
 **`StereoShowIT#soInAv1`** took a blank first frame for a drawn one. The sample draws a whole frame or none, but its recording is lossy, and the test knew a blank frame by a value of exactly 0. It now allows 16, where a drawn one has over 70.
+
+**Since 0.7.0** the browser tests have their [earlier cores and workloads](../one-player.md#eased-tests) again.

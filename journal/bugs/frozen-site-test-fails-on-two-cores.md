@@ -11,3 +11,5 @@
 **Cost.** Two more viewings in the test.
 
 **Test.** That one.
+
+**Since 0.7.0** the browser tests have their [earlier cores and workloads](../one-player.md#eased-tests) again.
