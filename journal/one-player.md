@@ -74,7 +74,7 @@ No frame is lost, but 80 Mbps now takes a ninth of the page's thread. A phone th
 
 ## The build
 
-TeaVM's Maven plugin has no way to skip a build. Ant's `uptodate` runs a small program in its place, only when the player or the two core modules have changed. That takes about 5 s.
+TeaVM's Maven plugin has no way to skip a build. Ant's `uptodate` runs a small program in its place, only when the player or the two core modules have changed. A build of the page took 10.6 s with that step, and 2.6 s without it.
 
 ## What is still written twice
 
