@@ -12,4 +12,4 @@
 
 **Cost.** The origin sends such a base layer twice. The fix alone did nothing for [a lost region](lost-region-stalls-behind-narrow-origins.md), which stalled for 149.0 s against 148.5.
 
-**Test.** `StaleDeadlineTest`.
+**Taken out again.** Against a baseline, cold sites [did no worse without it](../base-mirror.md#the-rules-for-narrow-origins). Commit `06140673` has the rule and its test.

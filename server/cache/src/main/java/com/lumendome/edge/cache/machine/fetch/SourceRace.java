@@ -91,8 +91,6 @@ public final class SourceRace {
   private OwnerRank awaitedRank = OwnerRank.NONE;
   private long askedAtMs;
 
-  /** The deadline that it was told. */
-  private long toldDueAtMs;
 
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
@@ -151,24 +149,12 @@ public final class SourceRace {
         && (seemsDead(source) || (awaitsOwner() && !order.mayWaitFor(awaitedRank, time.nowMs())))
         && next(false) != null) {
       askNext();
-    } else if (source != null && goesByStaleDeadline(source) && mayAsk()) {
-      toldDueAtMs = fetch.need.dueAtMs();
-      asked.remove(source);
-      ask(source);
+    
     } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
       askSecondIfCheap();
     }
   }
 
-  /**
-   * Whether a base layer that is now due stands far back in a queue, since a more pressing viewer
-   * has joined it. A request cannot be changed, so only a second one can pass the others.
-   */
-  private boolean goesByStaleDeadline(Remote source) {
-    return isUrgent()
-        && toldDueAtMs - time.nowMs() > 2 * FetchClass.DUE_MS
-        && remotes.anyBehind(source, it -> it.load().backlogMs() > FetchClass.DUE_MS);
-  }
 
   /** From afar a viewer has no time for a second try. */
   private void askSecondIfCheap() {
@@ -407,7 +393,7 @@ public final class SourceRace {
     awaited = source;
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     askedAtMs = time.nowMs();
-    toldDueAtMs = fetch.need.dueAtMs();
+    
     dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
     if (source != null && awaitsOwner()) {
       order.waitsForOwner(source, askedAtMs);
