@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** The checked tiles from the playhead on, and when each can be displayed. */
 final class TileBuffer {
   /**
-   * What the player asks its site to keep filled. A failover needs three; the rest lets a site hold
-   * the base layer back while a herd needs the link.
+   * What the player asks its site to keep filled. Nine outlast a fall of its link; the rest lets a
+   * site hold the base layer back while a herd needs the link.
    */
-  static final int SEGMENTS_AHEAD = 10;
+  static final int SEGMENTS_AHEAD = Hello.MAX_BUFFER_SEGMENTS;
 
   private static final int SLOTS = SEGMENTS_AHEAD + Hello.SPARE_SEGMENTS;
 

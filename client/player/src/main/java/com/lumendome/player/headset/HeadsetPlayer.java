@@ -211,7 +211,7 @@ public final class HeadsetPlayer implements AutoCloseable {
   }
 
   /**
-   * What to decode for one second of a real show, from the one on screen to about ten ahead. Empty
+   * What to decode for one second of a real show, from the one on screen to about 15 ahead. Empty
    * until its base layer has arrived, and always for a synthetic show. It is the same object until
    * a sharper tile arrives, which may be in the middle of that second.
    */

@@ -1,5 +1,6 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.protocol.Hello;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -32,7 +33,7 @@ final class Storefront implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   /** A player is sent base layers up to this far past where it stops. */
-  private static final int BUFFER_SEGMENTS = 12;
+  private static final int BUFFER_SEGMENTS = Hello.MAX_BUFFER_SEGMENTS + 2;
 
   /** A show's id, and a ticket to it for each viewer. */
   record Tickets(Digest show, Map<String, String> byViewer) {

@@ -1,5 +1,7 @@
 package com.lumendome.lab.sim;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.link.LinkTrace;
@@ -31,6 +33,14 @@ class FadingLinkTest {
     List<Step> rates = List.of(new Step(0, 50), new Step(3_000_000, 0.5), new Step(13_000_000, 50));
     assertNoLateBaseLayer(
         new Story(20).viewers(4, "A"), 50, LinkTrace.of(rates, 30_000_000, true), folder);
+  }
+
+  /** The cushion is whole after 85 s, also when a firework has just emptied the store. */
+  @ParameterizedTest
+  @ValueSource(ints = {88, 92, 96})
+  void oneThatStopsForEightSecondsInMidPlayCostsNone(int atS, @TempDir Path folder) throws IOException {
+    List<Step> rates = List.of(new Step(0, 50), new Step(Story.us(atS), 0.1), new Step(Story.us(atS + 8), 50));
+    assertNoLateBaseLayer(new Story(atS + 14).unsteered().viewers(4, "A"), 50, LinkTrace.of(rates, Story.us(120), true), folder);
   }
 
   /** Adds a viewer on this link, who joins at 1 s. */

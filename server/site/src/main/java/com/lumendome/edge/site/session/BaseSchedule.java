@@ -154,8 +154,8 @@ public final class BaseSchedule {
   /** Viewers fall due at different points of a second, so a scheduled showing makes no burst. */
   static long dueInUs(MediaSession stream) {
     long staggerUs = Math.floorMod(stream.session.hello.nonce(), Grid.SEGMENT_US);
-    return stream.base.started()
-        ? stream.baseSlackUs() - DUE_US - stream.session.path.reserveUs() - staggerUs
+    long reserveUs = Math.max(stream.cushion.us(), stream.session.path.reserveUs());
+ return stream.base.started() ? stream.baseSlackUs() - DUE_US - reserveUs - staggerUs
         : 0;
   }
 

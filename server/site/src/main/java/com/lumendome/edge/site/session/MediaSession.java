@@ -42,7 +42,8 @@ public final class MediaSession implements Bidder {
   private int announced = -1;
   private long announceAtUs = Long.MIN_VALUE;
   private long standingAtUs = Long.MIN_VALUE;
-  private long nowUs;
+  final BaseCushion cushion;
+ private long nowUs;
   private int fedTo = -1;
   private int hurried = -1;
   private long fedAtUs;
@@ -55,6 +56,7 @@ public final class MediaSession implements Bidder {
   MediaSession(
       Session session, TileSource.Show show, BaseAllowance allowance, Session.Shared site) {
     this.session = session;
+ cushion = new BaseCushion(session.hello.bufferSegments());
     this.show = show;
     this.budget = site.budget();
     this.demand = site.baseDemand().new Part(this);
@@ -80,8 +82,14 @@ public final class MediaSession implements Bidder {
   /** Brings the stream up to a time: a tick for which the seat has been checked, or a message. */
   void advance(long toUs) {
     dueBaseOnly = session.place().baseOnly;
+    long passedUs = toUs - nowUs;
     nowUs = toUs;
     ViewerClock clock = session.clock;
+    if (base.started()) {
+      cushion.follow(mayFillBuffer() && !clock.stands(nowUs) ? passedUs : 0, baseSlackUs());
+    } else {
+      cushion.begin(base.next() - clock.segment(nowUs));
+    }
     boolean live =
         session.standing() == Standing.SEATED
             && !dueBaseOnly
@@ -137,7 +145,7 @@ public final class MediaSession implements Bidder {
 
   /** How many more segments of base layer the viewer can hold. */
   int baseWanted() {
-    int limit = playing + session.hello.bufferSegments();
+    int limit = playing + cushion.depth();
     if (!base.started()) {
       // Even a full buffer gets one, to show that the site serves. This must not rest on a guess.
       int reported = session.playhead().positionMs() / Grid.SEGMENT_MS;
