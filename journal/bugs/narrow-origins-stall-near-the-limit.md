@@ -40,4 +40,6 @@ One at a time probably leaves the link idle for each request's round trips. Paci
 
 **Not tried.** A site could keep what has come of an answer that it gives up. An origin could learn its rate from the delays that sites see.
 
+**Outcome.** It stays open only for a show that the sites have not [mirrored](../base-mirror.md). With the mirror filled, the same rush does not stall. That page also says why an origin cannot well learn its rate.
+
 **Test.** `NarrowOriginsTest.norWhenAllJoinInOneSecond` is marked as a known bug.

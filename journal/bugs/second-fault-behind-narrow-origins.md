@@ -24,4 +24,6 @@ Slow or hung owners also keep the starts of 310,002,310 and 310,003,058 late, by
 In the log of one draw, no sharp tile or background fetch ends at an origin from 19 to 22 s. Dozens of due base layers share the link and lose packets. Most are given up after 1.5 s of silence, and the others take up to 6 s.
 Players then try more machines, whose owners refuse or are silent, so each asks the origin itself: five machines asked it for one segment. This is the [rush's cause](narrow-origins-stall-near-the-limit.md), where nobody orders the fetches. Not tried: an owner could accept a due base layer that it is already fetching, however full its link.
 
+**Outcome.** It stays open only for a show that the sites have not [mirrored](../base-mirror.md). With the mirror filled, both schedules pass all of eight draws in `SecondFaultTest`.
+
 **Test.** `LateFetchTest.alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds` shows the fix of the first. `SecondFaultTest` is expected to fail, and plays the second schedule and the collapse.
