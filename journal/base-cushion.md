@@ -1,6 +1,6 @@
 # A cushion of base layer against a falling link
 
-This is an attempt that was [undone](#why-it-was-undone). Commit b3b0ab33 has its code.
+The first attempt was [undone](#why-it-was-undone), and commit b3b0ab33 has its code. A [cushion that grows](#a-cushion-that-grows) was kept.
 
 **Found by** the project's own simulations of [slow links](bugs/slow-link-starts-late.md).
 
@@ -52,3 +52,25 @@ A site that is short of CPU or disk takes longer to fill its buffers, and sells 
 The first whole run of the tests with it then failed four more. In one, a site with a hung disk gave 31.1 dB where 33 are demanded.
 
 A next attempt should fill cushions only while the link is what limits a site, and keep those tests as they are.
+
+## A cushion that grows
+
+Nearly all the cost had been in the start, so the second attempt spreads it. What is due grows from 3.5 to 9 s, by 0.1 s for each second played. Players ask for 16 segments, and a site fills 10 and the cushion, so the auction's store keeps its size.
+A cushion never exceeds what the buffer holds. So a site that is short of CPU, disk or link owes nothing once it recovers, and grows its cushions again at the same slow pace. A viewer who moves brings what it holds beyond ten segments.
+
+These are `worst5_db` of the reference show with 200 viewers, simulated.
+
+| Run | No cushion | Growing from the start | Growing after 30 s |
+|---|---|---|---|
+| 60 s, aligned, seed 1001 | 36.52 | 36.40 | 36.51 |
+| 60 s, aligned, seed 1002 | 36.30 | 36.21 | 36.28 |
+| 60 s, spread, seed 1001 | 36.82 | 36.71 | 36.82 |
+| 60 s, spread, seed 1002 | 36.55 | 36.43 | 36.53 |
+| 100 s, aligned, seed 1001 | 36.46 | | 36.37 |
+| 100 s, spread, seed 1001 | 36.71 | | 36.58 |
+
+Both forms cost about 0.11 dB over a run that holds the whole growth. The last column's first four rows only show that the cost has moved, and are no gain.
+
+The first form also filled all 16 segments from the start. It changed the first seconds of every run, and six pinned tests had failed when their run was stopped, among them a stall of 0.9 s in a random schedule. They were not traced. The kept form leaves a viewer's first half minute as it was, and so protects a viewer fully only after 85 s at one site.
+
+In `FadingLinkTest` a link stops for 8 s at three moments after that. Without the cushion two of them stall, and with it none. A fall soon after a join [still stalls](bugs/slow-link-starts-late.md).

@@ -24,7 +24,25 @@ In the lost region the cold run is of the product of `06140673`, whose sites hol
 
 Twelve empty edges, with 20 Mbps of origin each, fetch four shows with 1.00 copies from the origins, with or without `link_mbps` (`MirrorStoriesTest`).
 
-RANDOM
+### Random schedules
+
+These are tame schedules from seed 3,100,000,000, by `lumen simulate --random N --tame`. The old product is that of `06140673`, on the [new draws](one-way-to-measure.md). The new is commit `8cfa4b6f` with `--mirrored`, and also has the fixed shares of a site's machines.
+
+| Cause | Old, 5,000 plays | Old, the first 2,200 | New, the same 2,200 |
+|---|---|---|---|
+| Late start, in a dropout | 12 | 7 | 2 |
+| Late start, on edges of one core | 28 | 12 | 7 |
+| Late start, for another reason | 11 | 4 | 0 |
+| Stall in mid-play | 8 | 4 | 0 |
+| Late resume | 1 | 1 | 2 |
+| Undecided | 0 | 0 | 0 |
+| Plays that fail | 55 | 25 | 10 |
+
+The aim was 10,000 schedules with no late resume, and there was CPU only for these. The late resumes are [a bug that is open](bugs/unnoticed-crash-resumes-late.md). Wild schedules were not played, and nor was the new product with cold sites: a schedule ends before the mirror begins.
+
+### The next target
+
+A tenth of `scenarios/next-target.yaml` was played once, mirrored: 20,000 viewers on 24 uneven sites, 1,000 shows, and 20 Mbps of origin for each site. When 6,680 viewers lost their region, nobody stalled, and the slowest had a base layer after 1,427 ms. The full size was not played.
 
 ## Choices
 

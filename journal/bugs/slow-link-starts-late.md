@@ -45,6 +45,6 @@ So the schedule's 3.5 s do ride out a short fall. The two exceptions fall at 1.5
 
 An independent model tester showed it on real processes too. After three quick seeks, an idle site had sent only 4.6 s ahead, so a dropout of 7 s stalled for 2.5.
 
-**Attempt.** The second row was not kept. It still breaks the promise, and it leaves the auction no buffer to draw on when a firework turns the crowd. A [larger buffer with a cushion](../base-cushion.md) did better, but harmed sites that are short of CPU or disk.
+**Attempt.** The second row was not kept. It still breaks the promise, and it leaves the auction no buffer to draw on when a firework turns the crowd. A [larger buffer with a cushion](../base-cushion.md) did better, but harmed sites that are short of CPU or disk. A cushion that grows slowly was kept. It ends such stalls from 85 s of play at a site on, and not before.
 
 **Tests.** `SlowStartTest.aStartThatTheLinkJustAllowsIsInTime` and `FadingLinkTest`, which are expected to fail.

@@ -1,6 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import com.lumendome.protocol.Hello;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -14,6 +13,7 @@ import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.ShowingOffice;
 import com.lumendome.origin.TicketOffice;
+import com.lumendome.protocol.Hello;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

@@ -1,7 +1,5 @@
 package com.lumendome.lab.sim;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.link.LinkTrace;
@@ -15,6 +13,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FadingLinkTest {
   /** After the handshakes, the link has 110 ms for a base layer that takes it 63. */
@@ -38,9 +38,15 @@ class FadingLinkTest {
   /** The cushion is whole after 85 s, also when a firework has just emptied the store. */
   @ParameterizedTest
   @ValueSource(ints = {88, 92, 96})
-  void oneThatStopsForEightSecondsInMidPlayCostsNone(int atS, @TempDir Path folder) throws IOException {
-    List<Step> rates = List.of(new Step(0, 50), new Step(Story.us(atS), 0.1), new Step(Story.us(atS + 8), 50));
-    assertNoLateBaseLayer(new Story(atS + 14).unsteered().viewers(4, "A"), 50, LinkTrace.of(rates, Story.us(120), true), folder);
+  void oneThatStopsForEightSecondsInMidPlayCostsNone(int atS, @TempDir Path folder)
+      throws IOException {
+    List<Step> rates =
+        List.of(new Step(0, 50), new Step(Story.us(atS), 0.1), new Step(Story.us(atS + 8), 50));
+    assertNoLateBaseLayer(
+        new Story(atS + 14).unsteered().viewers(4, "A"),
+        50,
+        LinkTrace.of(rates, Story.us(120), true),
+        folder);
   }
 
   /** Adds a viewer on this link, who joins at 1 s. */

@@ -40,7 +40,7 @@ final class BaseCushion {
 
   /** A viewer who comes from another site brings what it has. */
   void begin(int heldSegments) {
- set((heldSegments - OTHER_SEGMENTS) * Grid.SEGMENT_US);
+    set((heldSegments - OTHER_SEGMENTS) * Grid.SEGMENT_US);
   }
 
   /**

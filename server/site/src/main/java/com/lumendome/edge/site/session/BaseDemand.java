@@ -11,7 +11,6 @@ public final class BaseDemand {
   /** A full buffer. Whole numbers keep the sums exact. */
   private static final int FULL = 1_000;
 
-
   private static final int NOT_FILLING = -1;
 
   private final List<Part> wanting = new ArrayList<>();
@@ -93,9 +92,12 @@ public final class BaseDemand {
   }
 
   private static int fillOf(MediaSession stream) {
-    long bufferUs = Math.min(stream.session.hello.bufferSegments(), BaseCushion.OTHER_SEGMENTS) * Grid.SEGMENT_US;
+    long bufferUs =
+        Math.min(stream.session.hello.bufferSegments(), BaseCushion.OTHER_SEGMENTS)
+            * Grid.SEGMENT_US;
     long spanUs = bufferUs - Grid.SEGMENT_US - BaseSchedule.DUE_US;
-    long heldUs = stream.baseSlackUs() - stream.cushion.us() - BaseSchedule.DUE_US - Grid.SEGMENT_US;
+    long heldUs =
+        stream.baseSlackUs() - stream.cushion.us() - BaseSchedule.DUE_US - Grid.SEGMENT_US;
     return Math.clamp(FULL * heldUs / spanUs, 0, FULL);
   }
 }

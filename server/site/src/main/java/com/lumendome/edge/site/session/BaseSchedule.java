@@ -155,8 +155,7 @@ public final class BaseSchedule {
   static long dueInUs(MediaSession stream) {
     long staggerUs = Math.floorMod(stream.session.hello.nonce(), Grid.SEGMENT_US);
     long reserveUs = Math.max(stream.cushion.us(), stream.session.path.reserveUs());
- return stream.base.started() ? stream.baseSlackUs() - DUE_US - reserveUs - staggerUs
-        : 0;
+    return stream.base.started() ? stream.baseSlackUs() - DUE_US - reserveUs - staggerUs : 0;
   }
 
   /** A newcomer's first piece goes at once: it proves the site and measures the link. */

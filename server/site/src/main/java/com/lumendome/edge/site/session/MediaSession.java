@@ -43,7 +43,7 @@ public final class MediaSession implements Bidder {
   private long announceAtUs = Long.MIN_VALUE;
   private long standingAtUs = Long.MIN_VALUE;
   final BaseCushion cushion;
- private long nowUs;
+  private long nowUs;
   private int fedTo = -1;
   private int hurried = -1;
   private long fedAtUs;
@@ -56,7 +56,7 @@ public final class MediaSession implements Bidder {
   MediaSession(
       Session session, TileSource.Show show, BaseAllowance allowance, Session.Shared site) {
     this.session = session;
- cushion = new BaseCushion(session.hello.bufferSegments());
+    cushion = new BaseCushion(session.hello.bufferSegments());
     this.show = show;
     this.budget = site.budget();
     this.demand = site.baseDemand().new Part(this);

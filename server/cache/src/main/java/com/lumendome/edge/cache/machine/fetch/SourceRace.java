@@ -91,7 +91,6 @@ public final class SourceRace {
   private OwnerRank awaitedRank = OwnerRank.NONE;
   private long askedAtMs;
 
-
   /** When the next source is asked too. */
   private long dueAtMs = NEVER;
 
@@ -149,12 +148,11 @@ public final class SourceRace {
         && (seemsDead(source) || (awaitsOwner() && !order.mayWaitFor(awaitedRank, time.nowMs())))
         && next(false) != null) {
       askNext();
-    
+
     } else if (source != null && asked.size() == 1 && shared.requests().mayRush(fetch)) {
       askSecondIfCheap();
     }
   }
-
 
   /** From afar a viewer has no time for a second try. */
   private void askSecondIfCheap() {
@@ -393,7 +391,7 @@ public final class SourceRace {
     awaited = source;
     awaitedRank = source == null ? OwnerRank.NONE : order.rankOf(source);
     askedAtMs = time.nowMs();
-    
+
     dueAtMs = awaitsOwner() ? NEVER : askedAtMs + patienceMs();
     if (source != null && awaitsOwner()) {
       order.waitsForOwner(source, askedAtMs);
