@@ -32,6 +32,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -109,7 +110,9 @@ public final class OriginServer {
     this.storage = storage;
     this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
-    stored = new StoredShows(storage, threads, access.log(), access::informed, node.parts());
+    stored =
+        new StoredShows(
+            storage, ownFolder(node), threads, access.log(), access::informed, node.parts());
     Unpublisher unpublisher = node.own(new Unpublisher(storage, threads, stored, node.parts()));
     access.reportWorkLeftWith(unpublisher::workLeft);
     watch = node.own(new StorageWatch(storage, threads, stored, unpublisher, node.parts()));
@@ -130,7 +133,12 @@ public final class OriginServer {
 
   public static void install(Node node, ShowStorage storage) {
 
+    CheckedFolders.prepare(ownFolder(node));
     install(node, storage, NodeAccess.install(node));
+  }
+
+  private static Path ownFolder(Node node) {
+    return node.cluster().settings().data().resolve(node.id());
   }
 
   static void install(Node node, ShowStorage storage, NodeAccess access) {

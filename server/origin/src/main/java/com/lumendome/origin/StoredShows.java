@@ -14,6 +14,7 @@ import com.lumendome.node.control.LogUnavailableException;
 import com.lumendome.node.http.HttpError;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.Comparator;
@@ -76,31 +77,25 @@ final class StoredShows {
   /** The reads that have not ended, with what is known so far. None is begun twice. */
   private final Map<String, Reading> underWay = new ConcurrentHashMap<>();
 
-  /**
-   * The folders of the first listing that have not been read. A catalogue has millions of files, so
-   * those on sale are trusted.
-   */
-  private final Set<String> fromTheStart = ConcurrentHashMap.newKeySet();
-
-  /**
-   * Those that need no check of their files' lengths. One that loses a file after it stays on sale.
-   */
-  private final Set<String> checked = ConcurrentHashMap.newKeySet();
+  /** One that loses a file after its check stays on sale. */
+  private final CheckedFolders checked;
 
   /** Where each other folder's check stopped. */
   private final Map<String, Integer> shortAt = new ConcurrentHashMap<>();
 
-  /** The folders of the last listing, by their show's id. Null before the first. */
-  private volatile @Nullable Map<String, List<String>> listed;
+  /** The folders of the last listing, by their show's id. */
+  private volatile Map<String, List<String>> listed = Map.of();
 
   /** {@code informed} says whether the log holds what was unpublished before this origin began. */
   StoredShows(
       ShowStorage storage,
+      Path ownFolder,
       StorageThreads threads,
       ControlLog log,
       BooleanSupplier informed,
       FailingParts parts) {
     this.storage = storage;
+    checked = new CheckedFolders(ownFolder);
     this.threads = threads;
     this.log = log;
     this.informed = informed;
@@ -117,7 +112,7 @@ final class StoredShows {
   }
 
   Map<String, List<String>> listed() {
-    return Objects.requireNonNullElse(listed, Map.of());
+    return listed;
   }
 
   List<String> foldersOf(String id) {
@@ -142,7 +137,7 @@ final class StoredShows {
     Reading last = readings.get(folder);
     boolean trusted =
         storage.isBucket()
-            || fromTheStart.contains(folder)
+            || checked.contains(folder)
             || (last != null
                 && UnfinishedShow.BEING_CHECKED.equals(last.damage)
                 && !shortAt.containsKey(folder));
@@ -171,10 +166,11 @@ final class StoredShows {
   synchronized List<String> list() throws IOException {
     List<String> names = threads.call("", LISTING_WAIT_MS, () -> storage.names(""));
     Set<String> folders = Set.copyOf(StoredCopy.among(names));
-    if (listed == null) {
-      fromTheStart.addAll(folders);
+    checked.keepOnly(folders);
+    if (storage.isBucket()) {
+      // Its shows count as whole, also once they are moved to a folder.
+      folders.forEach(checked::add);
     }
-    fromTheStart.retainAll(folders);
     listed = StoredCopy.among(names).stream().collect(Collectors.groupingBy(StoredCopy::idOf));
     readings.keySet().stream().filter(folder -> !folders.contains(folder)).forEach(this::forget);
     return names;
@@ -292,9 +288,7 @@ final class StoredShows {
       requests.remove(folder);
     }
     readings.compute(folder, (_, _) -> warned(folder, reading));
-    if (isInformed()) {
-      fromTheStart.remove(folder);
-    }
+
     return reading;
   }
 
@@ -323,7 +317,15 @@ final class StoredShows {
         return Reading.notWhole(manifest.title(), null, "its time of publishing cannot be read");
       }
       underWay.put(folder, Reading.notWhole(manifest.title(), date, UnfinishedShow.BEING_CHECKED));
-      if (!isWhole(folder, show)) {
+      // The wait for this read may have ended already, with another cause.
+      readings.computeIfPresent(
+          folder,
+          (_, now) ->
+              now.failed && !checked.contains(folder)
+                  ? new Reading(
+                      manifest.title(), date, now.whole, UnfinishedShow.BEING_CHECKED, true)
+                  : now);
+      if (!isWhole(folder)) {
         return Reading.notWhole(manifest.title(), date, null);
       }
       Copy whole = copy.describe(manifest, date);
@@ -342,10 +344,7 @@ final class StoredShows {
     }
   }
 
-  private boolean isWhole(String folder, ShowEntry show) throws IOException {
-    if (show.sellable() && fromTheStart.contains(folder)) {
-      checked.add(folder);
-    }
+  private boolean isWhole(String folder) throws IOException {
     if (!checked.contains(folder)) {
       storage
           .shortSegment(folder, shortAt.getOrDefault(folder, 0))

@@ -44,7 +44,6 @@ class HeldCopiesTest {
       String id = OriginRig.publish(rig.shows, "encore", 1);
       FolderStorage second = new FolderStorage(folder.resolve("second"));
       rig.start("origin1");
-      rig.start("origin2", second);
       assertThat(rig.origins.shows()).hasSize(1);
       FolderStorage incoming = new FolderStorage(second.path().resolve(Publisher.INCOMING));
       Path copy = Files.createDirectories(incoming.path().resolve(id));
@@ -62,6 +61,7 @@ class HeldCopiesTest {
 
       // A script for the last release copies it straight to its place.
       Path served = Files.move(copy, second.path().resolve(id));
+      rig.start("origin2", second);
       assertThat(rig.origins.shows().getFirst().origins()).containsExactly("origin1");
       assertThat(rig.refusal("origin2", "encore").status()).isEqualTo(503);
 
@@ -226,9 +226,13 @@ class HeldCopiesTest {
       rig.origins.look("encore");
       checkEnds = hasGap ? new CompletableFuture<>() : checkEnds;
 
-      assertThat(rig.origins.look("encore").unfinished())
-          .extracting(UnfinishedShow::damage)
-          .containsExactly(UnfinishedShow.BEING_CHECKED);
+      await()
+          .atMost(OriginRig.WAIT)
+          .untilAsserted(
+              () ->
+                  assertThat(rig.origins.look("encore").unfinished())
+                      .extracting(UnfinishedShow::damage)
+                      .containsExactly(UnfinishedShow.BEING_CHECKED));
       assertThat(rig.refusal("origin1", "encore") != null).isEqualTo(hasGap);
     } finally {
       checkEnds.complete(true);

@@ -53,7 +53,7 @@ class StoredShowsTest {
               calls.add(call);
               mayEnd.join();
             });
-    stored = new StoredShows(slow, threads, new MemoryLog(), () -> true, node.parts());
+    stored = new StoredShows(slow, cluster, threads, new MemoryLog(), () -> true, node.parts());
   }
 
   @AfterEach
