@@ -38,8 +38,21 @@ A public showing and the unpublishing of its show must not both succeed. The lea
 
 Between a new leader and the end of the upgrade, only the *old* command can unpublish, and it is no longer vetoed. It still checks the showings first, so the race of a few seconds that 0.6.1 closed is open again for that command, during the upgrade alone.
 
+## What was measured
+
+Each began on a real 0.6.1, with the nodes on four cores.
+
+| Run | Result |
+|---|---|
+| `run --upgrade-from`, `rolling-upgrade.yaml` cut to 70 viewers at a site of two machines and a site of one | No stall in 8,611 deadlines, and all 1,763 checks of traces held. `finish` ran while they played |
+| The same scenario whole, with 600 viewers, on cores that builds were using too | The upgrade finished, but 237 of 73,692 deadlines were missed, from 3 s on. That is before the first restart, and the crowd ran 661 ms late, so it says nothing of the upgrade. It was not repeated on idle cores |
+| The conformance stories `upgrade-folder` and `upgrade-bucket` | Every judge held. The least margin of a base layer was 1,701 ms, and advance tickets were judged as before |
+| `finish` killed with SIGKILL nine times in a row, at 1.75 to 2.15 s, in seven different states of the log | The tenth run finished. Four good tickets played, three were refused, and a deleted viewer stayed deleted |
+| All nodes put back on 0.6.1 before the gate, after a sale and a revocation by the new ones | The same seven tickets got the same answers |
+| 0.6.1 started after the gate | An origin, a site and a registrar stop at the snapshot. A trace store starts, since it has no copy of the log |
+
 ## Old data
 
 `ReleasedFoldersIT` opens the whole folder of a cluster that 0.2.0, 0.4.0, 0.5.0, 0.6.0 and 0.6.1 each really ran, 125 to 227 kB apiece. Tickets and certificates end, so the test sets its processes' clocks to an hour after the folder was written.
 
-Its first check of the cache was that a site fetches nothing while viewers play. On a machine with a load of 170 the site fetched 37 kB that it had on disk, as it should when its disk is slow. The test now hides the origins' segments instead.
+Its first check of the cache was that a site fetches nothing while viewers play. On a machine with a load of 170 the site fetched 37 kB that it had on disk, as it should when its disk is slow. The test now deletes the origins' segments instead.

@@ -40,6 +40,8 @@ The same note tells `lumen up` whether a file that differs from the log is an ed
 
 It applies an edit as the operator would, and first stops the nodes that leave. An edit that was made while the cluster was down is applied once the log runs, on the old map, and the nodes that need it are then restarted. Writing the edit into each node's kept copy would have been quicker, and would have made the file an owner again.
 
+The first form failed when every port was changed while the cluster was down. It found the nodes to restart by asking them, at their new addresses, where none was listening yet. It said that all ten were ready while seven could not be reached. Now a node that moves is stopped before the commit, like one that leaves.
+
 ## Not built: grants without the first group
 
 Every site still needs a majority of the first group to grant, since that confirms that it has the list of groups that is in service. The log's owning that list does not replace this. A site and a group that are cut off together, and that started on kept maps, would agree on an old list while another site seats the same viewer elsewhere.
