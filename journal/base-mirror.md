@@ -38,7 +38,9 @@ These are tame schedules from seed 3,100,000,000, by `lumen simulate --random N 
 | Undecided | 0 | 0 | 0 |
 | Plays that fail | 55 | 25 | 10 |
 
-The aim was 10,000 schedules with no late resume, and there was CPU only for these. The late resumes are [a bug that is open](bugs/unnoticed-crash-resumes-late.md). Wild schedules were not played, and nor was the new product with cold sites: a schedule ends before the mirror begins.
+The aim was 10,000 schedules with no late resume, and there was CPU only for these. The late resumes are [a bug that is open](bugs/unnoticed-crash-resumes-late.md). Wild schedules were not played.
+
+A schedule ends before the mirror begins, so without `--mirrored` its sites are as cold as before. On the first 850 seeds, and with the cushion too, 8 such plays fail against the old product's 10. Of those, 1 against 2 stall in mid-play, and 0 against 0 resume late. That shows no harm, but so few plays could show only a gross one.
 
 ### The next target
 
