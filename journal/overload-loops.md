@@ -61,6 +61,6 @@ On real processes, the first case now has no stall from 2 s after the outage. It
 ## What is left
 
 - Where base layers need over 80% of what the network carries, buffers refill slowly. In eight runs stalls ended 3 to 9 s after the outage, but one had a stall of 1 s after 24 s, and sharp tiles took over 30 s.
-- At a byte scale of 0.1, that cold start behind narrow origins had not recovered after 40 s, with or without the rule. Without the crash it stalls only at its start. A segment's index does not shrink with the scale, which may be the cause. It was not traced.
+- At a byte scale of 0.1, that cold start behind narrow origins [does not recover](bugs/cold-start-behind-narrow-origins-stays-stalled.md), with or without the rule.
 
 **Test.** `OverloadStoriesTest`.
