@@ -11,7 +11,7 @@ A ticket is revoked if it does not name the site's latest revocation under one o
 | The id | The entry's index plus its epoch, which is random | The proposer need not know the format, and a retry through another node has nothing to agree on |
 | An id for entries from before the gate | Their index | My first plan used the epoch there too. But a node that once loaded a snapshot of 0.6.0 knows fewer epochs than its neighbor, so an origin and a site would have named one revocation differently |
 | Where the id is kept | A fourth word in the table's slot | A million revocations take 67 MB in place of 50. To compute it on demand was free, but a revocation that is handed back has an id from another log |
-| Earlier ids | Seven for each key, in a second table of at most 350,000 | A map of lists would have needed about 150 bytes for each repeated key, with no bound below 1,500,000 |
+| Earlier ids | Eight for each key, in a second table of at most 350,000 | A map of lists would have needed about 150 bytes for each repeated key, with no bound below 1,500,000 |
 | The claim | Base64url words, present even when empty | An empty list must differ from a ticket of 0.6.1. The 24 ids of the worst ticket take 256 characters, and would take 500 as numbers |
 
 ## Three things that the bare rule gets wrong
@@ -22,7 +22,7 @@ A ticket is revoked if it does not name the site's latest revocation under one o
 
 ## What it costs
 
-A revocation that is handed back ends tickets that the restored log sold to that viewer, although they are later in real time. Nothing in the two logs can prove that order. A ticket survives seven lost revocations of its viewer, where epochs bore any number in up to eight terms. Both errors are on the safe side.
+A revocation that is handed back ends tickets that the restored log sold to that viewer, although they are later in real time. Nothing in the two logs can prove that order. A ticket survives eight lost revocations of its viewer, where epochs bore any number in up to eight terms. Both errors are on the safe side.
 
 ## Keys
 

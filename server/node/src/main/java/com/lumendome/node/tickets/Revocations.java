@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * latest. One thread at a time.
  */
 final class Revocations {
-  /** Under one key. With three keys, as many as the longest ticket has room for. */
-  static final int MOST_IDS = 8;
+  /** Under one key. The longest ticket has room for those of all its keys. */
+  static final int MOST_IDS = 9;
 
   /** Earlier ids in all, in 17 MB. Beyond that a ticket names fewer, which is the safe side. */
   private static final int MOST_EARLIER = 350_000;

@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -397,6 +398,37 @@ class TicketJudgeTest {
     assertThat(relayed.likeliest("o", 22_000).orElseThrow().toEpochMilli())
         .isBetween(21_997L, 22_003L);
     assertThat(relayed.of("o", 22_000).orElseThrow().toEpochMilli()).isLessThan(22_000);
+  }
+
+  @Test
+  void theLongestTicketAndItsPassAreTaken() {
+    String name = "n".repeat(63);
+    long large = AccessState.serialAt(1L << 45);
+    // Quotes take the most room, and a name that is not in its normal form takes one more claim.
+    String viewer = "\"".repeat(Ticket.MAX_VIEWER_BYTES - 3) + "\ufa19";
+    Ticket bare =
+        new Ticket(
+            viewer,
+            SHOW,
+            issuer().keyId(),
+            name,
+            atOrigin,
+            atOrigin.plus(HOUR),
+            large,
+            large,
+            false,
+            "c".repeat(32),
+            null,
+            List.of(),
+            new Ticket.Extras(
+                name, name + "n", atOrigin.toEpochMilli(), Optional.of(new Digest(5, 6, 7, 8))),
+            null);
+    int ids = RevocationKey.covering(bare).size() * Revocations.MOST_IDS + 1;
+    Ticket longest = bare.following(new Ticket.Follows(Collections.nCopies(ids, -1L), -1, large));
+
+    String signed = issuer().sign(longest);
+    assertThat(new Tickets(keys, () -> atOrigin).verifySignature(signed)).isEqualTo(longest);
+    assertThat(Pass.parse(Pass.seal(signed, longest, "s".repeat(64)))).isPresent();
   }
 
   @Test

@@ -53,7 +53,7 @@ class LostTicketStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 7"})
+  @CsvSource({"1, 1", "3, 8"})
   void revocationsInTheBackupDoNotEndItThoughLaterOnesAreLost(int kept, int lost) {
     revokeInEpochs(kept);
     Map<String, SimulatedDisk> backup = reboot();
