@@ -49,6 +49,21 @@ Such a span with no delete had 15,000 to 16,500 bytes in 0.6.1, and has 11,200 t
 - A sealed store at first still confirmed its peers' uploads, so one store with an old map could go on saving. It now abstains.
 - The first rolling upgrade on real processes failed at the first new site. Its uploaders always report 0 bytes received, and so heard retry for ever. Such a connection is now closed, and the next one saves. The second run passed: two groups and two sites saved after each node's restart, refused a deleted viewer throughout, and exported exactly what was confirmed.
 
+## What an audit found
+
+An independent model audit, by reading, found that eras were trusted where the log had not named them. Each case but the last now has a test, in `UncertainErasTest` or `RebuiltClusterTest`.
+
+| State | What happened | Now |
+|---|---|---|
+| The log lost a show's delete that one group had carried out | Exports and backups hid another group's later chunks, with status 0 | They name the group, and exit with 3 |
+| The same, or a show that was kept despite a delete | A later backup listed its own era as erased, and a restore dropped the show as deleted | It is in doubt |
+| A new log over older stores | Their chunks passed for the new cluster's first era, so a restore undid a delete, in either direction | They have an unnamed era, as an old backup has. Once that is erased, every unknown era of the show is in doubt |
+| `--despite-delete` | The restored era was not noted, so the next delete missed it | It is noted |
+| An import beside a delete that the stores lack | The show's traces were back, with no word | The import names it |
+| The log was restored to before the upgrade, and the stores were not | Each waited for the other | The message names `control rebuild --from` |
+
+Handing a lost delete back as a generation would end the first two at their root, but it would erase whatever a group without it has saved since.
+
 ## What it costs
 
 - Deletes, exports, backups and `viewings` need two registrars, and a rebooted store needs the log.

@@ -14,6 +14,11 @@ final class TraceDeletesStep implements UpgradeStep {
         upgrade.say(plan.describe());
         plan.doubts().forEach(doubt -> upgrade.say("Left out: " + doubt));
       }
+    } catch (IOException e) {
+      throw new IOException(
+          e.getMessage()
+              + ". If the control log was restored to before this upgrade and the stores were not, run 'lumen control rebuild --from STORE'",
+          e);
     }
   }
 

@@ -65,8 +65,8 @@ public final class Backup {
    * @param began it has every chunk that was saved, and every delete that succeeded, before this
    * @param intents in format 1, the times of shows' deletes; null up to version 0.4.0
    * @param authority tells clusters apart: the digest of their {@code ca.pem}; null up to 0.4.0
-   * @param cluster its id; null if the control log did not yet hold the deletes
-   * @param eras by id, those of the shows that have more than the cluster's first
+   * @param cluster its id; null if the control log had yet to take the stores over
+   * @param eras by id, those of the shows that have another than the first
    * @param leftOutParts those whose chunks crowd maps had left out; null up to 0.6.0
    */
   public record Summary(
@@ -133,16 +133,21 @@ public final class Backup {
     DeleteList logged = client.log().read();
     ErasureSummary erasures = client.erasures().summary();
     erasures.shows().forEach((show, eras) -> logged.addErased(show, eras.erased()));
+    boolean logOwnsStores = !client.needsImport();
     MergedRead read = client.readAllMarked();
     client.log().addOrWarn(logged.addHeld(read.deletes()).entries());
-    return write(read, logged, erasures, client.authority(), now, folder, progress);
+    return write(
+        read, logged, logOwnsStores ? erasures : null, client.authority(), now, folder, progress);
   }
 
-  /** The folder is empty. {@code progress} is told how many chunks are written. */
+  /**
+   * The folder is empty. {@code progress} is told how many chunks are written, and {@code erasures}
+   * is null if its eras are not those of these stores.
+   */
   public static Summary write(
       MergedRead read,
       DeleteList known,
-      ErasureSummary erasures,
+      @Nullable ErasureSummary erasures,
       String authority,
       Instant began,
       Path folder,
@@ -178,8 +183,13 @@ public final class Backup {
       }
     }
     Map<String, Set<String>> eras = new TreeMap<>();
-    erasures.shows().forEach((show, its) -> eras.put(show, its.held()));
-    String cluster = erasures.awaitsImport() ? null : erasures.cluster();
+    String cluster = erasures == null ? null : erasures.cluster();
+    if (erasures == null) {
+      DeleteList carriedOut = new DeleteList().addHeld(read.deletes());
+      carriedOut.shows().forEach(show -> eras.put(show, carriedOut.unnamedEra(show)));
+    } else {
+      erasures.shows().forEach((show, its) -> eras.put(show, its.held()));
+    }
     Summary summary =
         new Summary(
             FORMAT,
@@ -215,12 +225,16 @@ public final class Backup {
 
   /** Those that a show's chunks here are from. {@code listed} is what {@link #deletes} returned. */
   Set<String> erasOf(String show, DeleteList listed) {
-    if (summary.cluster == null || summary.eras == null) {
+    if (summary.eras == null) {
       return Set.of(
           OldDeletes.eraAfter(
               listed.erased(show), summary.intents == null ? summary.began : Instant.EPOCH));
     }
-    return summary.eras.getOrDefault(show, ShowEras.first(summary.cluster).held());
+    return summary.eras.getOrDefault(
+        show,
+        summary.cluster == null
+            ? new DeleteList().unnamedEra(show)
+            : ShowEras.first(summary.cluster).held());
   }
 
   boolean isLeftOut(int part) {

@@ -7,6 +7,7 @@ import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
+import java.time.Instant;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -92,6 +93,11 @@ public final class DeleteList {
     return names.stream()
         .filter(name -> ERA.matcher(name).matches() || OldDeletes.isDone(name, names))
         .collect(Collectors.toSet());
+  }
+
+  /** For chunks whose era nobody has named, on disks that have carried out just these deletes. */
+  public Set<String> unnamedEra(String show) {
+    return Set.of(OldDeletes.eraAfter(erased(show), Instant.EPOCH));
   }
 
   public Set<Entry> entries() {

@@ -1,7 +1,6 @@
 package com.lumendome.traces.operator;
 
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.Erasures;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -115,14 +114,12 @@ public final class MergedRead {
     return Stream.concat(unread().stream(), clashes.stream()).toList();
   }
 
-  /** An earlier release's delete may be from before a rebuild, and so not cover another group. */
+  /** A delete from before a rebuild, or one that the log has lost, need not cover another group. */
   private void noteClashes(StoreCursor.Row row) {
     Digest show = row.entry().show();
     int highest = deletes.generation(show);
     for (GroupRead group : groups) {
-      if (highest < Erasures.FIRST_GENERATION
-          && group.generations().getOrDefault(show, 0) < highest
-          && group.isAt(row)) {
+      if (group.generations().getOrDefault(show, 0) < highest && group.isAt(row)) {
         clashes.add(clash(group.stores(), show.toString()));
       }
     }
@@ -130,7 +127,7 @@ public final class MergedRead {
 
   /** What to say of a group that lacks another's delete of a show. */
   public static String clash(List<String> group, String show) {
-    return "%s holds chunks of show %s, and lacks a delete of it that another group had before the upgrade. If they are to go, run 'lumen traces delete' with --show %s"
+    return "%s holds chunks of show %s, and lacks a delete of it that another group has. Unless that is under way, they may have been saved since. If they are to go, run 'lumen traces delete' with --show %s"
         .formatted(StoreGroups.name(group), show, show);
   }
 

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -103,7 +104,11 @@ public final class Restore {
       if (here.erased().containsAll(backedUp)) {
         return DELETED;
       }
-      return backedUp.stream().anyMatch(isErased) ? DOUBTFUL : RESTORED;
+      // Chunks of unknown origin were deleted here, and these may be the same.
+      boolean maybeThose =
+          here.erased().stream().anyMatch(OldDeletes::isUnnamed)
+              && !here.held().containsAll(backedUp);
+      return maybeThose || backedUp.stream().anyMatch(isErased) ? DOUBTFUL : RESTORED;
     }
   }
 
@@ -245,18 +250,26 @@ public final class Restore {
   /** So that the show's next delete erases the backup's eras too, and a later backup can object. */
   private void announce(Digest show) {
     String id = show.toString();
-    Set<String> eras = backup.erasOf(id, backedUp);
-    ShowEras here = known.log.of(id);
-    if (Verdict.of(eras, here) == Verdict.RESTORED && !here.held().containsAll(eras)) {
+    // An unnamed era that is in doubt stays so, and to hold it would block the show.
+    Set<String> eras =
+        backup.erasOf(id, backedUp).stream()
+            .filter(era -> !OldDeletes.mayBeErased(era, known.log.of(id).erased()))
+            .collect(Collectors.toSet());
+    if (verdict(show, known) == Verdict.RESTORED && !known.log.of(id).held().containsAll(eras)) {
       client.erasures().commit(new RestoreEras(id, eras));
     }
   }
 
   private Verdict verdict(Digest show, Known now) {
+    if (choices.despiteDelete().contains(show)) {
+      return Verdict.RESTORED;
+    }
     String id = show.toString();
-    return choices.despiteDelete().contains(show)
-        ? Verdict.RESTORED
-        : Verdict.of(backup.erasOf(id, backedUp), now.log.of(id));
+    Set<String> eras = backup.erasOf(id, backedUp);
+    Verdict verdict = Verdict.of(eras, now.log.of(id));
+    // Its log had lost a delete, so chunks from after it carry the name of the era before.
+    boolean contradictsItself = !Collections.disjoint(eras, backedUp.erased(id));
+    return verdict == Verdict.DELETED && contradictsItself ? Verdict.DOUBTFUL : verdict;
   }
 
   private Outcome outcome(long saved, long expired) {

@@ -6,6 +6,7 @@ import com.lumendome.node.config.SiteSpec;
 import com.lumendome.node.erasures.Ban;
 import com.lumendome.node.erasures.ErasureChange.BanViewers;
 import com.lumendome.node.erasures.ErasureChange.RememberErased;
+import com.lumendome.node.erasures.ErasureChange.RestoreEras;
 import com.lumendome.node.erasures.ErasureChange.TakeOverStores;
 import com.lumendome.node.erasures.ErasureSummary;
 import com.lumendome.node.erasures.ErasuresClient;
@@ -69,6 +70,7 @@ public final class DeletesImport {
   private final DeleteList known = new DeleteList();
   private final Set<Ban> bans = new HashSet<>();
   private final Map<String, Integer> generations = new TreeMap<>();
+  private final Map<String, Set<String>> inheritedEras = new TreeMap<>();
   private final Set<Long> lineages = new TreeSet<>();
   private final Set<String> doubts = new TreeSet<>();
 
@@ -93,6 +95,7 @@ public final class DeletesImport {
     plan.known.add(client.log().read()).add(askSites(cluster, stopped));
     plan.chooseBans(groups);
     plan.chooseGenerations(groups, log);
+    plan.nameEras(groups, log);
     plan.checkListed(groups);
     return plan;
   }
@@ -112,6 +115,7 @@ public final class DeletesImport {
     ErasuresClient log = client.erasures();
     BanViewers.inBatches(bans, true).forEach(log::commit);
     known.shows().forEach(show -> log.commit(new RememberErased(show, known.erased(show))));
+    inheritedEras.forEach((show, eras) -> log.commit(new RestoreEras(show, eras)));
     log.commit(new TakeOverStores(lineages, generations));
     if (!doubts.isEmpty()) {
       throw new IOException(
@@ -181,6 +185,22 @@ public final class DeletesImport {
             && client.describe(group.stores(), show).stream().anyMatch(it -> it.chunks() > 0)) {
           doubts.add(MergedRead.clash(group.stores(), id));
         }
+      }
+    }
+  }
+
+  /** A log that began over these stores cannot pass their chunks off as those of its first era. */
+  private void nameEras(List<Group> groups, ErasureSummary log) throws IOException {
+    DeleteList carriedOut = new DeleteList();
+    groups.forEach(group -> carriedOut.addHeld(group.deletes()));
+    for (String show : client.shows()) {
+      if (!log.awaitsImport()) {
+        inheritedEras.put(show, carriedOut.unnamedEra(show));
+      }
+      if (!carriedOut.erased(show).containsAll(known.erased(show))) {
+        doubts.add(
+            "the stores hold chunks of show %s, and may lack a delete of it that is known elsewhere. If they are from before it, run 'lumen traces delete' with --show %s"
+                .formatted(show, show));
       }
     }
   }

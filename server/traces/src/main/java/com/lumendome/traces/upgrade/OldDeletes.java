@@ -48,9 +48,14 @@ public final class OldDeletes {
     return ERA + timesUntil.toEpochMilli() + "," + String.join(",", new TreeSet<>(listed));
   }
 
+  /** Whether it is such an era, whose chunks may be those of any named one. */
+  public static boolean isUnnamed(String era) {
+    return era.startsWith(ERA);
+  }
+
   /** Whether it is such an era, and a delete is known that its backup does not list. */
   public static boolean mayBeErased(String era, Set<String> erased) {
-    if (!era.startsWith(ERA)) {
+    if (!isUnnamed(era)) {
       return false;
     }
     List<String> parts = List.of(era.split(","));

@@ -83,10 +83,12 @@ class RebuiltClusterTest {
     assertThat(ABC).allMatch(store -> group.held(store).equals(List.of(Chunks.id(ANN))));
   }
 
-  @Test
-  void anExportNoticesAGroupThatLacksAnEarlierReleasesDelete() {
+  /** The second is a delete that the log has lost, and that the other group never had. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, FIRST_GENERATION})
+  void anExportNoticesAGroupThatLacksAnothersDelete(int generation) {
     save("a", ANN);
-    startOnOldDisks(DEF, OLD_LINEAGE, OLD_DELETE);
+    startOnOldDisks(DEF, OLD_LINEAGE, new ShowDelete(Chunks.SHOW, generation).tombstone());
     assertThat(group.export(Group.TWO, new HashSet<>()))
         .singleElement()
         .asString()
