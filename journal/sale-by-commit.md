@@ -45,7 +45,7 @@ One origin with 1,000 shows in its folder sold single tickets to 64 connections 
 
 A sale by id never listed the folder, so its gain is that of not reading the show's small files. The listing and the index of titles were not measured apart.
 
-The product lost only 154 lines, where we had hoped for 900. The old entries must still replay, and `--keep`, the hand-back and the upgrade's list are new.
+The first commit took only 154 lines from the product, and later fixes put most of those back, where we had hoped for 900. The old entries must still replay, and `--keep`, the hand-back and the upgrade's list are new.
 
 ## What it costs
 

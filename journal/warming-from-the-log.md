@@ -41,7 +41,7 @@ A file that is too short is emptied at its next write, since its rows would othe
 
 ## What it gains
 
-With 220 orders, a site warmed each show once and then fetched nothing in 20 s. In 0.6.1 it [never rested](bugs/many-warm-orders-never-rest.md). The product lost 268 lines, where we had hoped for 600: the edge's documented routes stay, and old orders must replay.
+With 220 orders, a site warmed each show once and then fetched nothing in 20 s. In 0.6.1 it [never rested](bugs/many-warm-orders-never-rest.md). The first commit took 268 lines from the product, and the sites' rankings put some back, where we had hoped for 600: the edge's documented routes stay, and old orders must replay.
 
 ## What it costs
 
