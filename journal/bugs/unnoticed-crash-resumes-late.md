@@ -8,4 +8,4 @@
 
 **Not tried.** A site could keep that pace for every viewer whom it is handing over. To keep it for all, at all times, [was tried before](second-source-resumes-late.md).
 
-**Test.** None yet, since any change of the draws hides it.
+**Test.** `UnnoticedCrashTest`, expected to fail. It plays up to 32 draws of both, since a change of the draws can hide any one.
