@@ -47,6 +47,8 @@ class BrowserViewerIT {
   private static final int BASE_PIECE = 5;
   private static final int TILE_PIECE = 6;
 
+  private static final String DRAW_LITTLE = "scene.style.width = scene.style.height = '50px'";
+
   /** Even an idle site sends no more than this where the head is unlikely to turn. */
   private static final String OUT_OF_VIEW = "^[0-3]$";
 
@@ -348,6 +350,7 @@ class BrowserViewerIT {
 
   @Test
   void aSiteIsKnownByItsIdBehindABalancer() throws Exception {
+    warmTheNeighbors();
     // Home is the worst of balancers: it leads to the site that the viewer is at already.
     String balancer =
         """
@@ -361,6 +364,7 @@ class BrowserViewerIT {
     try (AutoCloseable _ = browser.beforeEachPage(balancer)) {
       watch(URI.create(link("kay").toString().replaceFirst("&site.*", "&site=ws://localhost:1")));
     }
+    browser.driver.executeScript(DRAW_LITTLE);
     browser.awaitTrue("dials > 1");
     awaitSharpPlayAtS1();
     browser.driver.executeScript("granting.close()");
@@ -464,6 +468,15 @@ class BrowserViewerIT {
   private static void watch(URI link) {
     browser.open(link);
     browser.find("#show-figures").click();
+  }
+
+  /** A cold site, or one that the drawing starves, answers late, and the page rightly dials on. */
+  private static void warmTheNeighbors() throws Exception {
+    for (String site : List.of("s2", "s3")) {
+      try (HeadsetPlayer earlier = new Viewing(cluster.ticket("at-" + site), plain(site)).open()) {
+        await().atMost(Duration.ofSeconds(40)).until(() -> earlier.frame().isPresent());
+      }
+    }
   }
 
   /**

@@ -223,6 +223,11 @@ class OddBucketIT {
     publish("idle");
     publish("gone");
     lumen(0, "unpublish", "gone");
+    // An origin is idle only once it has made the listing that follows a commit, within 2 s.
+    await()
+        .atMost(WAIT)
+        .pollInterval(Duration.ofSeconds(3))
+        .until(() -> !gateway.requests.removeIf(request -> request.contains("delimiter")));
     gateway.requests.clear();
     await()
         .atMost(WAIT)

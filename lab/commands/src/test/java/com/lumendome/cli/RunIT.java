@@ -77,7 +77,7 @@ class RunIT {
     assertThat(viewers).hasSize(6).extracting(ViewerFigures::viewer).isSubsetOf(records.keySet());
     for (ViewerFigures scored : viewers) {
       ViewingRecord record = records.get(scored.viewer());
-      assertThat(record.qualityDb()).as("%s", record).isCloseTo(scored.meanDb(), within(0.3));
+      assertThat(record.qualityDb()).as("%s", record).isCloseTo(scored.frameMeanDb(), within(0.3));
       assertThat(record.bsda() / 1e3).as("%s", record).isCloseTo(scored.stallS(), within(0.1));
     }
   }

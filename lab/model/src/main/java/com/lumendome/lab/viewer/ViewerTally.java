@@ -14,7 +14,9 @@ final class ViewerTally implements PlayerObserver {
   private final Scenario.Viewer viewer;
   private final Scores scores;
   private final DoubleSummaryStatistics secondsDb = new DoubleSummaryStatistics();
+  private int frames;
   private int stalledFrames;
+  private double lastSecondDb;
 
   ViewerTally(Scenario.Viewer viewer, Scores scores) {
     this.viewer = viewer;
@@ -23,16 +25,20 @@ final class ViewerTally implements PlayerObserver {
 
   void scored(double db) {
     secondsDb.accept(db);
+    lastSecondDb = db;
   }
 
   @Override
   public void displayed(@Nullable Frame frame, Gaze gaze, long nowUs) {
+    frames++;
     stalledFrames += frame == null ? 1 : 0;
   }
 
   @Override
   public void left(long nowUs) {
     if (secondsDb.getCount() > 0) {
+      long unplayed = secondsDb.getCount() * Scorer.FRAMES_PER_SECOND - frames;
+      double framesDb = secondsDb.getSum() * Scorer.FRAMES_PER_SECOND - unplayed * lastSecondDb;
       scores.watched(
           new ViewerFigures(
               viewer.id(),
@@ -41,6 +47,7 @@ final class ViewerTally implements PlayerObserver {
               viewer.linkMbps(),
               (int) secondsDb.getCount(),
               rounded(secondsDb.getAverage(), 3),
+              rounded(framesDb / frames, 3),
               rounded(secondsDb.getMin(), 3),
               rounded((double) stalledFrames / Scorer.FRAMES_PER_SECOND, 2)));
     }

@@ -15,7 +15,7 @@ class SecondFaultTest {
   private static final int DRAWS = 64;
 
   @ParameterizedTest
-  @ValueSource(longs = {140_005_790, 510_000_154})
+  @ValueSource(longs = {140_005_790, 510_000_154, 1_082})
   @KnownBug(journal = "second-fault-behind-narrow-origins", failsWith = "base_deadline: broken")
   void nobodyStalls(long seed, @TempDir Path folder) throws IOException {
     play(SavedTrials.named(seed), DRAWS, folder);
