@@ -139,6 +139,7 @@ The redesign deleted or renamed about 220 of 2,746 test methods. Each change was
 | `DeletedShowsTest`, `TraceStoresIT` | A restore of an earlier release's backup exits with 3 where it decided by itself. Deletes and restores need the log |
 | `RunIT`'s steering crash, eased for 0.6.1 | It still allows 25 s for 7. A new twin crashes the host amid a move |
 | `BrowserViewerIT`'s frozen site, eased for 0.6.1 | It still waits until that site is not short of CPU |
+| `BrowserViewerIT`'s balancer, eased for 0.6.1 | It still has warm neighbors and a small picture. Without them it failed one whole run of two, since the page played at a neighbor |
 | `late-cancel-ends-next-showing.py` | Its set-up fails, since commands go by the map, and **it has no copy.** `ShowingOfficeTest` has the story without real processes |
 | `power-cut-with-dead-registrar-darkens-fleet.py` | **It still fails.** Its copy runs `control rebuild --skip-silent`, which the case does not allow |
 
@@ -150,7 +151,7 @@ Two tests that are new in 0.7.0 were eased after they failed. `UntiledRivalIT` p
 |---|---|
 | `RehearsalTest`, the plan `upkeep` | The status at 1.5 s, and `warm` within 17 s. That plan has not been played since |
 | `BrowserVideoIT`, `StereoShowIT` | Two cores. The first now encodes before its nodes start, and decodes each clip once for its check, after both steps had timed out |
-| `BrowserViewerIT`, `DashboardNetworkIT`, `ClockExchangeTest` | Cold neighbors and a full picture; the exact count; a cold connection |
+| `BrowserViewerIT`, `DashboardNetworkIT`, `ClockExchangeTest` | The frozen site's cold neighbors and full picture; the exact count; a cold connection |
 | `LostTicketStoriesTest` | A sale with no note of an origin's return. Also eight lost revocations, which had been lowered to seven |
 | `HeldCopiesTest.aCopyThatBrokeOffIsNotHeld…` | The half copy before an origin's first start, once the product was mended |
 | `ErasuresTest`, `TraceStoresIT`, `CommittedMapTest`, `ClockExchangeTest`, `HeldReportsTest` | Look-alike names, a count over two shows, `revoke` with an old file, a time after the first round, and a total that stands while a viewer dials again. Each had been dropped in the redesign |

@@ -68,7 +68,7 @@ At first 20 of 54 stories differed, most by one tick. The causes were in the com
 | Logic at idle priority on the wiring's cores | Built in 7efbb966, and taken out. See below |
 | **One core and the quick compiler for brief logic** | Chosen. Every job keeps cores of its own |
 
-**Wrong guess.** The kernel takes a core from an idle-priority job at once, so the wiring should have met the conditions that it had. But in the one whole run, with every core busy, `BothCodecsIT` took 197 s for its usual 122 and `ObjectStoreIT` 163 for 103, and two publishes passed their 180 s. The virtual cores probably share physical ones, so the unused half is not free. And the longest logic starved: `TrialsTest` was still running after 580 s, where it takes 130. Other work at idle priority ran beside it, so the run does not show what an empty machine would do. A suite whose time-outs depend on that is not steady.
+**Wrong guess.** The kernel takes a core from an idle-priority job at once, so the wiring should have met the conditions that it had. But in the one whole run, with every core busy, `BothCodecsIT` took 197 s for its usual 122 and `ObjectStoreIT` 163 for 103, and two publishes passed their 180 s. The virtual cores probably share physical ones, so the unused half is not free. And the longest logic starved: `TrialsTest` was still running after 580 s, where it takes 130. Other work at idle priority ran beside it, so the run does not show what an empty machine would do. In the next run, with cores for every job, `BothCodecsIT` still took 174 s, so the idle jobs may not have been what slowed the wiring. A suite whose time-outs depend on that is not steady.
 
 ## The class-data archive
 
