@@ -139,7 +139,8 @@ The redesign deleted or renamed about 220 of 2,746 test methods. Each change was
 | `DeletedShowsTest`, `TraceStoresIT` | A restore of an earlier release's backup exits with 3 where it decided by itself. Deletes and restores need the log |
 | `RunIT`'s steering crash, eased for 0.6.1 | It still allows 25 s for 7. A new twin crashes the host amid a move |
 | `BrowserViewerIT`'s frozen site, eased for 0.6.1 | It still waits until that site is not short of CPU |
-| `BrowserViewerIT`'s balancer, eased for 0.6.1 | It still has warm neighbors and a small picture. Without them it failed one whole run of two, since the page played at a neighbor |
+| `BrowserViewerIT`'s balancer, eased for 0.6.1 | It still has warm neighbors and a small picture. Without them it failed one whole run of two: the page had left its first site early, and the rigged balancer kept it away. That is now rigged only once the page plays there, and the one move is counted from then |
+| `TrialsTest`, schedule 1,082 | It is unchanged, but passes by chance. Three of its six draws fail, so it is also among `SecondFaultTest`'s expected failures |
 | `late-cancel-ends-next-showing.py` | Its set-up fails, since commands go by the map, and **it has no copy.** `ShowingOfficeTest` has the story without real processes |
 | `power-cut-with-dead-registrar-darkens-fleet.py` | **It still fails.** Its copy runs `control rebuild --skip-silent`, which the case does not allow |
 
@@ -169,6 +170,7 @@ Two tests that are new in 0.7.0 were eased after they failed. `UntiledRivalIT` p
 | `LogStoriesTest`, `LogRestoreStoriesTest`, `LogFileTest`, `ControlLogIT`, and the stories `lost-disks`, `lost-rack` and `restores` | The same, `DenialFaultsTest` | As strict. The log now starts by itself once every node answers |
 | `UnseenCopyTest`, `RepublishIT`, `OddBucketIT`, `republished-show-is-unknown.py` | The same with `publish --keep`, `republished-show-returns-by-keep.py` | A change that the changelog states |
 | `MapIT`, `MapApplyTest`, `MapEditionTest`, `rolling-upgrade.yaml` | The same with `map apply` and `upgrade finish` | As strict. A copied file no longer counts |
+| `RunIT`'s check of viewings, `OddBucketIT`'s idle origin | A mean of frames, as the record has it; a wait of up to 13 s for the listing that follows a commit | The first is as strict, though its failure of 0.63 dB was not shown to have only that cause. The second was weaker with a longer wait, and is now bounded |
 | `FleetStateTest`, `SphereTagsTest`, `LateTwinTest`, `LargeBucketTest`, most of `WarmIT` | The same | As strict, or stricter |
 | `keepers-hiccup-blurs-whole-site.py`, `renamed-site-overbooks-link.py`, `split-site-starves-machine.py`, `unleased-machine-keeps-viewers-blurred.py` | Copies that read no `keeper` or `leased` | As strict |
 | `moved-store-cannot-be-read.py`, `moved-store-votes-twice.py`, `restore-drops-show-for-earlier-delete.py`, `emptied-full-store-runs-on.py`, `harness.py`, `operations_kit.py`, `traces_kit.py` | Copies that run registrars beside the stores, apply the map, or empty subfolders too | As strict; only set-ups changed |

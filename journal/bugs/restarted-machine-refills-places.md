@@ -8,4 +8,4 @@
 
 **Not tried.** The registrars know how many seats each machine holds, and could tell it.
 
-**Test.** `SiblingsViewersTest.aMachineThatHasNeverHeardItsSiblingKeepsTheSiteWithinItsCapacity`, expected to fail.
+**Test.** None yet. One with a single machine could never pass, so it needs both machines and their registrars, and a cut between the two alone.

@@ -355,9 +355,10 @@ class BrowserViewerIT {
     String balancer =
         """
         window.balanced = 0;
+        window.armed = false;
         window.reroute = url => url.replace('ws://localhost:1', () => {
           balanced++;
-          return {s2: '%s', s3: '%s'}[site.textContent.slice(0, 2)] ?? '%s';
+          return {s2: '%s', s3: '%s'}[armed && site.textContent.slice(0, 2)] ?? '%s';
         });
         """
             .formatted(plain("s2"), plain("s3"), plain("s1"));
@@ -367,7 +368,8 @@ class BrowserViewerIT {
     browser.driver.executeScript(DRAW_LITTLE);
     browser.awaitTrue("dials > 1");
     awaitSharpPlayAtS1();
-    browser.driver.executeScript("granting.close()");
+    int moves = Integer.parseInt(browser.texts("#moves").getFirst());
+    browser.driver.executeScript("armed = true; granting.close()");
     browser.awaitText("#site", "^s[23]");
     double before = browser.number("balanced");
     browser.awaitTrue("balanced > " + before);
@@ -377,7 +379,7 @@ class BrowserViewerIT {
         .untilAsserted(
             () ->
                 assertThat(browser.texts("#state, #stalls, #moves"))
-                    .containsExactly("playing", "0", "1"));
+                    .containsExactly("playing", "0", String.valueOf(moves + 1)));
   }
 
   @Test

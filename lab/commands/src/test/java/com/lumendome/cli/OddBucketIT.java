@@ -225,7 +225,7 @@ class OddBucketIT {
     lumen(0, "unpublish", "gone");
     // An origin is idle only once it has made the listing that follows a commit, within 2 s.
     await()
-        .atMost(WAIT)
+        .atMost(Duration.ofSeconds(13))
         .pollInterval(Duration.ofSeconds(3))
         .until(() -> !gateway.requests.removeIf(request -> request.contains("delimiter")));
     gateway.requests.clear();

@@ -23,7 +23,7 @@ class SecondFaultTest {
 
   /** More draws are in journal/base-mirror.md. */
   @ParameterizedTest
-  @ValueSource(longs = {140_005_790, 510_000_154})
+  @ValueSource(longs = {140_005_790, 510_000_154, 1_082})
   void nobodyStallsOnceTheShowsAreMirrored(long seed, @TempDir Path folder) throws IOException {
     play(SavedTrials.named(seed).mirrored(), 8, folder);
   }

@@ -21,7 +21,6 @@ import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Neighbors;
-import com.lumendome.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,20 +65,6 @@ class SiblingsViewersTest {
 
     rig.abilities = Set.of();
     assertThat(admitted(names("v", 20), NEWCOMER)).hasSize(placesLeft);
-  }
-
-  /** The sibling has held all 20 of the site's viewers since this machine crashed. */
-  @Test
-  @KnownBug(journal = "restarted-machine-refills-places", failsWith = "newcomers at a full site")
-  void aMachineThatHasNeverHeardItsSiblingKeepsTheSiteWithinItsCapacity() {
-    SiteRig restarted = new SiteRig(new Auction());
-    restarted.site.share(HALF);
-    restarted.site.neighbors(Map.of("sibling", "ws://sibling"));
-    restarted.site.siblings(List.of("sibling"));
-    restarted.run(4_000);
-    names("v", 20).forEach(name -> restarted.join(name, NEWCOMER));
-
-    assertThat(restarted.site.viewers()).as("newcomers at a full site").isZero();
   }
 
   @Test
