@@ -346,7 +346,7 @@ class FleetStateTest {
             0,
             0.0,
             misses,
-            new FillWatch.Totals(0, 0, 0, 0, null),
+            new FillWatch.Totals(0, 0, 0, 0, new FillWatch.LinkBytes(0, 0)),
             gaze,
             new float[72]),
         new Reading.Life(pid, 0),

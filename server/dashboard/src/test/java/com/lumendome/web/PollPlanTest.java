@@ -72,7 +72,7 @@ class PollPlanTest {
             0,
             null,
             0,
-            new FillWatch.Totals(0, 0, 0, 0, null),
+            new FillWatch.Totals(0, 0, 0, 0, new FillWatch.LinkBytes(0, 0)),
             new int[72],
             new float[72]),
         null,
