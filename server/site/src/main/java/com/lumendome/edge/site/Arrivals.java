@@ -134,6 +134,9 @@ final class Arrivals {
       refuse(session, nowUs);
       // To call all whom a shortage has kept out would bring that back at once.
       if (draining || admission.isOverworked() || admission.isBehind()) {
+        if (need == Need.LAST_RESORT && !draining && !admission.isOverworked()) {
+          line.passedOver(nowUs);
+        }
         return;
       }
       if (held != null) {

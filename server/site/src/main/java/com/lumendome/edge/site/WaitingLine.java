@@ -48,6 +48,7 @@ final class WaitingLine {
   private int called;
   private double calledBaseRate;
   private long sweepAtUs = Long.MIN_VALUE;
+  private long soughtUntilUs = Long.MIN_VALUE;
 
   private static final class Waiter {
     final Session refused;
@@ -83,6 +84,11 @@ final class WaitingLine {
     this.watch = watch;
   }
 
+  /** A viewer with nowhere to go was refused and not put in line. It will ask again soon. */
+  void passedOver(long nowUs) {
+    soughtUntilUs = nowUs + RELOAD_US;
+  }
+
   /** A viewer that is in line already keeps its position. */
   void join(Session refused, double baseRate, long nowUs) {
     if (line.size() < MAX || line.containsKey(refused.viewer)) {
@@ -95,7 +101,10 @@ final class WaitingLine {
     Waiter waiter = line.get(session.viewer);
     if (waiter != null && waiter.refused.inUse().equals(session)) {
       waiter.expectedByUs = Math.max(waiter.expectedByUs, nowUs + RELOAD_US);
-    } else if ((!line.isEmpty() || admission.isParted() || wouldRefuseItAgain())
+    } else if ((!line.isEmpty()
+            || nowUs < soughtUntilUs
+            || admission.isParted()
+            || wouldRefuseItAgain())
         && session.equals(roster.of(session.viewer))
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)

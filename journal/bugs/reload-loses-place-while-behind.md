@@ -1,0 +1,11 @@
+# A reload loses its place at a site that is behind
+
+**Found by** `BrowserWaitingIT`, which failed in one whole run of three.
+
+**How it showed.** A page was reloaded at a full site while another viewer waited, and never played again.
+
+**Cause.** A site keeps a place only while somebody is in its line, and [one that is behind](../overload-loops.md) puts nobody in line. In 9 of 16 traced runs the line was empty at the reload, so no place was kept. They passed only because the page was back within a tenth of a second, before the other viewer asked again. The failed run itself was not traced.
+
+**Fix.** The site also keeps a place for 5 s after it has passed over a viewer with nowhere else to go.
+
+**Test.** `BrowserWaitingIT`, which meets the race only by chance. An exact one in virtual time is still to be written.
