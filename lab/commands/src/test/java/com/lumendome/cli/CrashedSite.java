@@ -53,22 +53,28 @@ record CrashedSite(long surely, long perhaps) {
     assertThat(failedOver).as("viewers that failed over").isPositive().isBetween(surely, perhaps);
   }
 
-  /** The site that granted to a player a moment before, and any that it has used since. */
+  /** The site that granted to a player a moment before, and any that it has asked or used since. */
   private static Set<String> lastSites(List<String[]> lines, long crashUs) {
     String[] clock =
         lines.stream().filter(line -> line[0].equals("clock")).findFirst().orElseThrow();
     long ownCrashUs = crashUs - Long.parseLong(clock[2]) + Long.parseLong(clock[1]);
     Map<String, String> siteByConnection = new HashMap<>();
     Set<String> sites = new HashSet<>();
+    Set<String> open = new HashSet<>();
     for (String[] line : lines) {
       if (line[0].equals("dial")) {
         siteByConnection.put(line[2], line[3]);
+        open.add(line[2]);
+      } else if (line[0].equals("close")) {
+        open.remove(line[2]);
+        continue;
       } else if (!line[0].equals("grant")) {
         continue;
       }
       long beforeUs = ownCrashUs - Long.parseLong(line[1]);
       if (beforeUs > MOVE_US && line[0].equals("grant")) {
-        sites.clear();
+        // A move to a cold site can take longer, while the former site still grants.
+        sites.retainAll(open.stream().map(siteByConnection::get).toList());
       }
       if (beforeUs > 0) {
         sites.add(siteByConnection.get(line[2]));
