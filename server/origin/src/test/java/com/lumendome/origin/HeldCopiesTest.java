@@ -234,6 +234,16 @@ class HeldCopiesTest {
                       .extracting(UnfinishedShow::damage)
                       .containsExactly(UnfinishedShow.BEING_CHECKED));
       assertThat(rig.refusal("origin1", "encore") != null).isEqualTo(hasGap);
+
+      // A check that outlasts the test would write its note while the folder is being deleted.
+      checkEnds.complete(true);
+      await()
+          .atMost(OriginRig.WAIT)
+          .untilAsserted(
+              () ->
+                  assertThat(rig.origins.look("encore").unfinished())
+                      .extracting(UnfinishedShow::damage)
+                      .doesNotContain(UnfinishedShow.BEING_CHECKED));
     } finally {
       checkEnds.complete(true);
     }
