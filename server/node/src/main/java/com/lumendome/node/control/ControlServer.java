@@ -3,7 +3,6 @@ package com.lumendome.node.control;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.node.config.Member;
 import com.lumendome.node.config.Role;
 import com.lumendome.node.control.history.ControlState;
@@ -94,21 +93,7 @@ public final class ControlServer extends ThreadHost {
     Member self = node.membership().self();
     return self.role() == Role.EDGE || self.role() == Role.TRACES
         ? node.dataFolder().resolve("control")
-        : folderOf(node.cluster(), self);
-  }
-
-  /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
-  static Path folderOf(ClusterFile cluster, Member self) {
-    Path usual = cluster.settings().data().resolve(self.id());
-    return switch (self.role()) {
-      case EDGE, TRACES -> cluster.dataFolder(self.id()).resolve("control");
-      // Earlier releases let a registrar name another node's folder.
-      case REGISTRAR ->
-          self.data() == null
-              ? usual.resolve("control")
-              : self.data().resolve(self.id() + "-control");
-      case ORIGIN -> usual.resolve("control");
-    };
+        : LocalFolders.folderOf(node.cluster(), self);
   }
 
   private static LogFile open(Node node, String groupChange) {

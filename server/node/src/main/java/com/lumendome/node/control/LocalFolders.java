@@ -6,6 +6,7 @@ import com.lumendome.node.config.Role;
 import com.lumendome.node.control.history.LogFile;
 import com.lumendome.node.control.wire.LogStanding;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 
 /**
@@ -38,13 +39,27 @@ public record LocalFolders(ClusterFile cluster) {
     return cluster.members().stream()
         .filter(node -> answers.containsKey(node.id()) && node.role() == Role.REGISTRAR)
         .filter(node -> !node.address().isOnThisMachine())
-        .anyMatch(node -> Files.exists(ControlServer.folderOf(cluster, node)));
+        .anyMatch(node -> Files.exists(folderOf(cluster, node)));
   }
 
   private boolean hasCopy(String id) {
     return cluster
         .find(id)
-        .filter(node -> Files.exists(LogFile.fileIn(ControlServer.folderOf(cluster, node))))
+        .filter(node -> Files.exists(LogFile.fileIn(folderOf(cluster, node))))
         .isPresent();
+  }
+
+  /** Where a node keeps its copy. An origin's own folder holds shows, and may be shared. */
+  static Path folderOf(ClusterFile cluster, Member self) {
+    Path usual = cluster.settings().data().resolve(self.id());
+    return switch (self.role()) {
+      case EDGE, TRACES -> cluster.dataFolder(self.id()).resolve("control");
+      // Earlier releases let a registrar name another node's folder.
+      case REGISTRAR ->
+          self.data() == null
+              ? usual.resolve("control")
+              : self.data().resolve(self.id() + "-control");
+      case ORIGIN -> usual.resolve("control");
+    };
   }
 }

@@ -73,14 +73,14 @@ public record KnownMap(
           file,
           NodePoll.any(
               own.registrarGroups().getFirst(),
-              id -> client.get(id, MapFeed.COMMITTED, MapFeed.Committed.class)));
+              id -> client.get(id, MapQuestions.COMMITTED, MapQuestions.Committed.class)));
     } catch (IOException unread) {
       return fromNodes(own, file, unread);
     }
   }
 
   /** Until the log has a whole map, this file may be another than the registrar's. */
-  private static KnownMap of(ClusterFile own, Path file, MapFeed.Committed log) {
+  private static KnownMap of(ClusterFile own, Path file, MapQuestions.Committed log) {
     ClusterFile cluster = own.under(log.map(), file);
     List<String> lacking = new ArrayList<>(log.nodes());
     cluster.members().forEach(node -> lacking.remove(node.id()));

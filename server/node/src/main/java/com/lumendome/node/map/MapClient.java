@@ -37,7 +37,7 @@ public final class MapClient {
   private MapClient() {}
 
   public static MapState.Editions ask(OperatorClient client, String node) throws IOException {
-    return client.get(node, MapFeed.PATH, MapState.Editions.class);
+    return client.get(node, MapQuestions.PATH, MapState.Editions.class);
   }
 
   /** The log's maps, past the gate. It waits for the first, which a registrar founds at once. */
@@ -56,14 +56,14 @@ public final class MapClient {
   /** The map that is to replace {@code held}, or else that. Each turn asks another node. */
   public static MapEdition latest(
       OperatorClient client, ClusterFile cluster, int turn, MapEdition held) throws IOException {
-    String source = MapFeed.sourceAt(turn, cluster);
+    String source = MapQuestions.sourceAt(turn, cluster);
     Optional<MapState.Editions> told =
-        MapFeed.read(client.call(source, "GET", MapFeed.unless(held), new byte[0]));
+        MapQuestions.read(client.call(source, "GET", MapQuestions.unless(held), new byte[0]));
     if (told.isPresent() && told.get().general().replaces(held)) {
       return told.get().general();
     }
     if (told.isPresent() && told.get().lack(held)) {
-      MapState.Editions now = client.get(source, MapFeed.CURRENT, MapState.Editions.class);
+      MapState.Editions now = client.get(source, MapQuestions.CURRENT, MapState.Editions.class);
       return now.lack(held) ? now.general() : held;
     }
     return held;
@@ -71,7 +71,7 @@ public final class MapClient {
 
   /** What a node runs on, whether that is from the log or from its file. */
   public static MapEdition inForceAt(OperatorClient client, String node) throws IOException {
-    return client.get(node, MapFeed.IN_FORCE, MapEdition.class);
+    return client.get(node, MapQuestions.IN_FORCE, MapEdition.class);
   }
 
   /** The cluster on which a node of this machine starts. */
@@ -121,7 +121,7 @@ public final class MapClient {
     Map<String, MapEdition> told = new ConcurrentHashMap<>();
     Set<String> denying = ConcurrentHashMap.newKeySet();
     NodePoll.first(
-        MapFeed.sources(known),
+        MapQuestions.sources(known),
         source -> {
           unlessRefused(question, source)
               .ifPresentOrElse(it -> told.put(source, it), () -> denying.add(source));
@@ -149,7 +149,7 @@ public final class MapClient {
       Set<String> denying = ConcurrentHashMap.newKeySet();
       try {
         return NodePoll.any(
-            MapFeed.sources(known),
+            MapQuestions.sources(known),
             source -> {
               Optional<MapEdition> told =
                   unlessRefused(question, source).filter(it -> read.apply(it).find(id).isPresent());

@@ -46,7 +46,7 @@ class MapClientTest {
       lagging
           .routes()
           .get(
-              MapFeed.CURRENT,
+              MapQuestions.CURRENT,
               Access.NODE_OR_METRICS,
               _ -> Response.json(new MapState.Editions(second, second, List.of())));
       serveMap(lagging, 1, Duration.ZERO);
@@ -64,7 +64,7 @@ class MapClientTest {
     MapEdition map = new MapEdition("c", version, version, MapEdition.pack(node.cluster()));
     node.routes()
         .get(
-            MapFeed.PATH,
+            MapQuestions.PATH,
             Access.NODE_OR_METRICS,
             _ -> {
               Thread.sleep(delay);
