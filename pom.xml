@@ -18,15 +18,24 @@
     <module>client/sample</module>
     <module>client/web-core</module>
     <module>client/browser</module>
+    <module>server/host</module>
+    <module>server/cluster-file</module>
+    <module>server/keys</module>
+    <module>server/transport</module>
+    <module>server/control-log</module>
+    <module>server/control-state</module>
+    <module>server/routing</module>
     <module>server/node</module>
+    <module>server/tickets</module>
     <module>server/auction</module>
     <module>server/seats</module>
     <module>server/traces</module>
     <module>server/origin</module>
-    <module>server/store</module>
+    <module>server/s3</module>
     <module>server/packager</module>
     <module>server/site</module>
     <module>server/cache</module>
+    <module>server/viewings</module>
     <module>server/edge</module>
     <module>server/dashboard</module>
     <module>server/commands</module>
@@ -36,6 +45,7 @@
     <module>lab/rig</module>
     <module>lab/simulator</module>
     <module>lab/commands</module>
+    <module>lab/system-tests</module>
     <module>lab/benchmarks</module>
     <module>lab/suite</module>
   </modules>

@@ -58,7 +58,7 @@ On real processes, seven nodes with a network namespace each lost power, and one
 
 ## A start without the command
 
-A large fleet always has some node down, so the rule needs the command after every joint reboot of two registrars. I modelled two weaker rules in [start.pml](../server/node/src/test/resources/start.pml), with three members, three followers and one denial. A run fails if a denial whose command succeeded is missing from the new log while some disk holds it.
+A large fleet always has some node down, so the rule needs the command after every joint reboot of two registrars. I modelled two weaker rules in [start.pml](../server/control-log/src/test/resources/start.pml), with three members, three followers and one denial. A run fails if a denial whose command succeeded is missing from the new log while some disk holds it.
 
 - *Two members:* start without the third member, if every follower answers. This is the power cut with a dead registrar.
 - *Most ran on:* start without one member and one follower, if the other followers have kept running since they caught up. This is a reboot of the registrars while a site is down.

@@ -49,7 +49,13 @@
         <artifactId>animal-sniffer-maven-plugin</artifactId>
       </plugin>
       <plugin><artifactId>maven-source-plugin</artifactId></plugin>
-      <plugin><artifactId>maven-javadoc-plugin</artifactId></plugin>
+      <plugin>
+        <artifactId>maven-javadoc-plugin</artifactId>
+        <configuration>
+          <!-- The player's insides, which are public only to each other. -->
+          <excludePackageNames>*.buffer:*.clock:*.connection:*.failover:*.report</excludePackageNames>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>

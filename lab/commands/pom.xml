@@ -10,7 +10,7 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lumen-lab-commands</artifactId>
-  <description>The lab's commands, the release, and the tests of whole processes.</description>
+  <description>The lab's commands, and the release.</description>
   <dependencies>
     <dependency>
       <groupId>com.lumendome</groupId>
@@ -21,34 +21,6 @@
       <groupId>com.lumendome</groupId>
       <artifactId>lumen-simulator</artifactId>
       <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit-junit6</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.seleniumhq.selenium</groupId>
-      <artifactId>selenium-chrome-driver</artifactId>
-      <version>4.53.0</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.lumendome</groupId>
-      <artifactId>lumen-testing</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>org.awaitility</groupId>
-      <artifactId>awaitility</artifactId>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>com.lumendome</groupId>
-      <artifactId>lumen-sample</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
   <build>

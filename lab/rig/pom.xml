@@ -24,7 +24,7 @@
     </dependency>
     <dependency>
       <groupId>com.lumendome</groupId>
-      <artifactId>lumen-store</artifactId>
+      <artifactId>lumen-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.lumendome</groupId>
-      <artifactId>lumen-cache</artifactId>
+      <artifactId>lumen-viewings</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

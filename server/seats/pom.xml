@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>com.lumendome</groupId>
-      <artifactId>lumen-node</artifactId>
+      <artifactId>lumen-tickets</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -91,7 +91,7 @@
         <include>lab/checker/README.md</include>
         <include>server/traces/README.md</include>
         <include>server/seats/src/test/resources/*.pml</include>
-        <include>server/node/src/test/resources/start.pml</include>
+        <include>server/control-log/src/test/resources/start.pml</include>
         <include>server/node/src/main/resources/com/lumendome/node/metrics.properties</include>
         <include>client/sample/src/main/java/**</include>
         <include>client/player/src/test/resources/hedge-vectors.json</include>

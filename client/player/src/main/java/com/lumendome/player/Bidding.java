@@ -5,6 +5,10 @@ import static java.util.stream.Collectors.toList;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
+import com.lumendome.player.buffer.TileBuffer;
+import com.lumendome.player.clock.PlayClock;
+import com.lumendome.player.connection.LinkMeter;
+import com.lumendome.player.connection.SiteConnection;
 import com.lumendome.player.decode.BidLimit;
 import com.lumendome.player.decode.DecodePlan;
 import com.lumendome.player.predict.Predictor;
@@ -15,11 +19,11 @@ import com.lumendome.protocol.Window;
 import java.util.List;
 
 /** Decides when the player bids, and makes the bid. */
-final class Bidding {
+public final class Bidding {
   /** Keeps an honest player far below a site's limit on messages. */
   private static final long MIN_GAP_US = 20_000;
 
-  static final long MAX_GAP_US = Predictor.LONGEST_BID_GAP_US;
+  public static final long MAX_GAP_US = Predictor.LONGEST_BID_GAP_US;
 
   /** The site paces itself by the link report, so a change by this factor is sent at once. */
   private static final double LINK_CHANGE = 2;

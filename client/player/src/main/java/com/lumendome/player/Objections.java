@@ -1,5 +1,6 @@
 package com.lumendome.player;
 
+import com.lumendome.player.failover.BaseSearch;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Sites' refusals of the ticket, the show or the player's messages. One site may be stale or
  * faulty, so the player stops only when the sites that it can reach agree.
  */
-final class Objections {
+public final class Objections {
   /** A site that objects to a bid welcomes the player first, so a welcome alone proves little. */
   private static final long SERVED_US = 1_000_000;
 
@@ -21,14 +22,14 @@ final class Objections {
   private long sinceUs = NEVER;
   private long unservedAtUs;
 
-  void add(String address, PlayerException objection, long nowUs) {
+  public void add(String address, PlayerException objection, long nowUs) {
     objectors.add(address);
     latest = objection;
     sinceUs = Math.min(sinceUs, nowUs);
   }
 
   /** Whether an objection waits for the other sites' word. */
-  boolean pending() {
+  public boolean pending() {
     return sinceUs != NEVER;
   }
 
@@ -37,7 +38,7 @@ final class Objections {
    *
    * @param served whether some site has welcomed the player, and still speaks
    */
-  @Nullable PlayerException verdict(boolean served, int sites, long nowUs) {
+  public @Nullable PlayerException verdict(boolean served, int sites, long nowUs) {
     if (!served) {
       unservedAtUs = nowUs;
       // Every other site is asked within the time to resume.
@@ -49,7 +50,7 @@ final class Objections {
     return null;
   }
 
-  void clear() {
+  public void clear() {
     sinceUs = NEVER;
     objectors.clear();
   }

@@ -1,5 +1,9 @@
 package com.lumendome.player;
 
+import com.lumendome.player.clock.PlayClock;
+import com.lumendome.player.clock.ShowingClock;
+import com.lumendome.player.connection.SiteConnection;
+import com.lumendome.player.failover.Failover;
 import java.util.List;
 
 /**

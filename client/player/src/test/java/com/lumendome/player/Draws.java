@@ -3,7 +3,7 @@ package com.lumendome.player;
 import java.util.random.RandomGenerator;
 
 /** A player's draws, from a generator that a test may bend. */
-record Draws(RandomGenerator random) implements Randomness {
+public record Draws(RandomGenerator random) implements Randomness {
   @Override
   public long nextLong() {
     return random.nextLong();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Payload;
 import com.lumendome.player.PlayerRig.Socket;
+import com.lumendome.player.buffer.TileBuffer;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Hello.Need;

@@ -2,6 +2,7 @@ package com.lumendome.player;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.player.failover.DialBudget;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Reason;

@@ -26,38 +26,38 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** A player whose sites are played by the test. Its show is due on screen at 2 s. */
-final class PlayerRig implements Dialer, PlayerListener {
-  static final TinyShow SHOW = new TinyShow(1);
+public final class PlayerRig implements Dialer, PlayerListener {
+  public static final TinyShow SHOW = new TinyShow(1);
 
-  final List<Socket> sockets = new ArrayList<>();
+  public final List<Socket> sockets = new ArrayList<>();
 
   /** The connections that were dialed to stand by, which are not among {@link #sockets}. */
-  final List<Socket> standbys = new ArrayList<>();
+  public final List<Socket> standbys = new ArrayList<>();
 
-  final List<Digest> saved = new ArrayList<>();
-  final List<PlayerException> failures = new ArrayList<>();
-  final Player player;
+  public final List<Digest> saved = new ArrayList<>();
+  public final List<PlayerException> failures = new ArrayList<>();
+  public final Player player;
   Pose pose = Pose.FRONT;
   Optional<String> whyUnplayable = Optional.empty();
 
   /** Null if all that arrives is drawn. */
   byte[] drawnLevels;
 
-  long nowUs;
+  public long nowUs;
 
-  final class Socket implements Connection {
-    final String address;
-    final Hello hello;
-    final List<ViewerMessage> sent = new ArrayList<>();
-    boolean open = true;
-    boolean beating;
+  public final class Socket implements Connection {
+    public final String address;
+    public final Hello hello;
+    public final List<ViewerMessage> sent = new ArrayList<>();
+    public boolean open = true;
+    public boolean beating;
     boolean unreached;
-    Standing standing = Standing.SEATED;
-    boolean leave;
+    public Standing standing = Standing.SEATED;
+    public boolean leave;
     int refusals;
 
     /** What a standby answers to each question; null for no answer. */
-    Ready ready;
+    public Ready ready;
 
     private boolean asked;
 
@@ -66,17 +66,17 @@ final class PlayerRig implements Dialer, PlayerListener {
       this.hello = hello;
     }
 
-    Socket welcome() {
+    public Socket welcome() {
       beating = true;
       return say(new Welcome(address, 1, SHOW.catalog.manifest()));
     }
 
     /** A site's first word, which a test may leave out. */
-    Socket hedging() {
+    public Socket hedging() {
       return say(Pace.USUAL);
     }
 
-    Socket slow(Slowness why) {
+    public Socket slow(Slowness why) {
       return say(new Pace(why, 0, 200));
     }
 
@@ -89,24 +89,24 @@ final class PlayerRig implements Dialer, PlayerListener {
       return sent(ViewerMessage.Start.class).getLast().hello();
     }
 
-    Socket standBy(String... hears) {
+    public Socket standBy(String... hears) {
       ready = new Ready(100, Stream.concat(Stream.of(address), Stream.of(hears)).toList());
       return say(ready);
     }
 
-    Socket base(int from, int until) {
+    public Socket base(int from, int until) {
       for (int segment = from; segment < until; segment++) {
         say(SHOW.head(segment)).say(SHOW.base(segment));
       }
       return this;
     }
 
-    Socket say(SiteMessage message) {
+    public Socket say(SiteMessage message) {
       player.receive(this, message, nowUs);
       return this;
     }
 
-    <T> List<T> sent(Class<T> type) {
+    public <T> List<T> sent(Class<T> type) {
       return sent.stream().filter(type::isInstance).map(type::cast).toList();
     }
 
@@ -147,7 +147,7 @@ final class PlayerRig implements Dialer, PlayerListener {
     }
   }
 
-  PlayerRig(long seed, String... sites) {
+  public PlayerRig(long seed, String... sites) {
     this(seed, List.of(sites), List.of());
   }
 
@@ -155,7 +155,7 @@ final class PlayerRig implements Dialer, PlayerListener {
     this(seed, sites, refuges, Set.of());
   }
 
-  PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities) {
+  public PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities) {
     PlayerConfig config =
         new PlayerConfig(
             "ticket",
@@ -181,23 +181,23 @@ final class PlayerRig implements Dialer, PlayerListener {
   }
 
   /** A player at 3 s, with ten segments in hand. */
-  static PlayerRig playing(long seed, Neighbor... neighbors) {
+  public static PlayerRig playing(long seed, Neighbor... neighbors) {
     PlayerRig rig = new PlayerRig(seed, "home");
     rig.last().welcome().base(0, 10).say(new Neighbors(List.of(neighbors)));
     rig.runTo(3_000);
     return rig;
   }
 
-  Socket last() {
+  public Socket last() {
     return sockets.getLast();
   }
 
-  void runTo(int ms) {
+  public void runTo(int ms) {
     runTo(ms, 10);
   }
 
   /** A long gap is that of a player whose own thread is held up. */
-  void runTo(int ms, int gapMs) {
+  public void runTo(int ms, int gapMs) {
     while (nowUs < ms * 1_000L) {
       nowUs += gapMs * 1_000L;
       for (Socket socket : Stream.concat(sockets.stream(), standbys.stream()).toList()) {
@@ -213,7 +213,7 @@ final class PlayerRig implements Dialer, PlayerListener {
     }
   }
 
-  Frame frame() {
+  public Frame frame() {
     return player.frame(nowUs);
   }
 

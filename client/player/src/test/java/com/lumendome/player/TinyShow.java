@@ -15,15 +15,15 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /** A show of 40 segments whose tiles are four bytes: version, segment, position and level. */
-final class TinyShow {
-  static final int SEGMENTS = 40;
+public final class TinyShow {
+  public static final int SEGMENTS = 40;
   private static final int TILE_BYTES = 4;
 
-  final Catalog catalog;
+  public final Catalog catalog;
   private final int version;
   private final List<SegmentIndex> indexes;
 
-  TinyShow(int version) {
+  public TinyShow(int version) {
     this.version = version;
     indexes = IntStream.range(0, SEGMENTS).mapToObj(this::index).toList();
     catalog = Catalog.of("encore", 1, indexes.stream().map(SegmentIndex::digest).toList());
@@ -38,19 +38,19 @@ final class TinyShow {
         ByteBuffer.wrap(new byte[] {(byte) version, (byte) segment, (byte) tile, (byte) level}));
   }
 
-  SegmentHead head(int segment) {
+  public SegmentHead head(int segment) {
     int[] sizes = new int[Grid.TILES];
     Arrays.fill(sizes, TILE_BYTES);
     return new SegmentHead(segment, indexes.get(segment).seals(), catalog.proof(segment), sizes);
   }
 
-  BasePiece base(int segment) {
+  public BasePiece base(int segment) {
     ByteBuffer pack = ByteBuffer.allocate(Grid.TILES * TILE_BYTES);
     IntStream.range(0, Grid.TILES).forEach(tile -> pack.put(tile(segment, tile, 0).buffer()));
     return new BasePiece(segment, 0, new Bytes(pack.flip()));
   }
 
-  TilePiece sharp(int segment, int tile, int level) {
+  public TilePiece sharp(int segment, int tile, int level) {
     List<Digest> proof = indexes.get(segment).proof(tile, level);
     return new TilePiece(1, segment, tile, level, TILE_BYTES, 0, proof, tile(segment, tile, level));
   }

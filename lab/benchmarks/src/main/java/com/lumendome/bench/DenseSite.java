@@ -7,7 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.Synthesizer;
+import com.lumendome.origin.publishing.Synthesizer;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;

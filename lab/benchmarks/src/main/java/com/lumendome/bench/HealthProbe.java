@@ -1,7 +1,7 @@
 package com.lumendome.bench;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package com.lumendome.bench;
 
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.http.Json;
-import com.lumendome.node.tickets.AccessChange.Revocation;
-import com.lumendome.node.tickets.AccessState;
-import com.lumendome.node.tickets.RevocationKey;
+import com.lumendome.host.Json;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.access.AccessChange.Revocation;
+import com.lumendome.state.access.AccessState;
+import com.lumendome.state.access.RevocationKey;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;

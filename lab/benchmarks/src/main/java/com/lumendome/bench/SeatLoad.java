@@ -1,11 +1,11 @@
 package com.lumendome.bench;
 
-import com.lumendome.node.MachineLoop;
+import com.lumendome.config.Role;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.seats.SeatMap;
+import com.lumendome.transport.MachineLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

@@ -1,16 +1,16 @@
 package com.lumendome.bench;
 
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.host.files.Folders;
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.LocalCluster;
+import com.lumendome.keys.TicketIssuer;
+import com.lumendome.keys.Tickets;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.TicketIssuer;
-import com.lumendome.node.keys.Tickets;
-import com.lumendome.node.tickets.AccessChange.Sales;
-import com.lumendome.node.tickets.KeyUse;
-import com.lumendome.node.tickets.TicketJudge;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.access.AccessChange.Sales;
+import com.lumendome.state.access.KeyUse;
+import com.lumendome.tickets.TicketJudge;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

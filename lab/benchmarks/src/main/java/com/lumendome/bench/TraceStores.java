@@ -2,13 +2,13 @@ package com.lumendome.bench;
 
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.load.TraceLoad;
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.OperatorClient;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,9 @@ package com.lumendome.check;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import com.lumendome.check.record.BadRecordException;
+import com.lumendome.check.record.MappedRecord;
+import com.lumendome.check.record.Run;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.file.Files;

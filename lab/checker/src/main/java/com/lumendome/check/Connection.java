@@ -2,8 +2,13 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Promise.LINK_CAPACITY;
 import static com.lumendome.check.Promise.ONE_SITE;
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.ClockTie;
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Grant;
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.Run;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;

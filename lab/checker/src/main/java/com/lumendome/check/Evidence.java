@@ -1,5 +1,12 @@
 package com.lumendome.check;
 
+import com.lumendome.check.record.BadRecordException;
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.MappedRecord;
+import com.lumendome.check.record.OriginShow;
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.Spans;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;

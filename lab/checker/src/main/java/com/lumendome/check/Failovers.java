@@ -1,9 +1,11 @@
 package com.lumendome.check;
 
 import static com.lumendome.check.Promise.RESUME;
-import static com.lumendome.check.Spans.FOREVER;
 import static com.lumendome.check.Whereabouts.RESUME_US;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.Faults;
+import com.lumendome.check.record.Spans;
 import java.util.HashSet;
 import java.util.Set;
 

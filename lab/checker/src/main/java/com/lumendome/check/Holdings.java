@@ -2,6 +2,8 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Promise.ONE_SITE;
 
+import com.lumendome.check.record.ClockTie;
+import com.lumendome.check.record.Grant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

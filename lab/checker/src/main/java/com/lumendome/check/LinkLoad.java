@@ -2,6 +2,8 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Promise.LINK_CAPACITY;
 
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.Run;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,7 +1,9 @@
 package com.lumendome.check;
 
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Spans;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;

@@ -1,7 +1,12 @@
 package com.lumendome.check;
 
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.Faults;
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.OriginShow;
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.Spans;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;

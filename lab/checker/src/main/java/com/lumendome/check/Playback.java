@@ -4,8 +4,10 @@ import static com.lumendome.check.Findings.seconds;
 import static com.lumendome.check.Promise.BASE_DEADLINE;
 import static com.lumendome.check.Promise.ORDER;
 import static com.lumendome.check.Promise.TILE_BYTES;
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.OriginShow;
+import com.lumendome.check.record.Spans;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -3,6 +3,8 @@ package com.lumendome.check;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.MappedRecord;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.ArrayList;

@@ -1,5 +1,8 @@
 package com.lumendome.check;
 
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Word;
+
 /** A player's name, and its first line. */
 record PlayerFacts(
     String name, String viewer, String show, double linkMbps, long roundTripUs, String clock) {

@@ -1,7 +1,9 @@
 package com.lumendome.check;
 
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Word;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

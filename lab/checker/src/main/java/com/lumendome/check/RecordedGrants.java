@@ -1,8 +1,18 @@
 package com.lumendome.check;
 
 import static com.lumendome.check.Promise.LINK_CAPACITY;
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.BadRecordException;
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.Faults;
+import com.lumendome.check.record.Grant;
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.MappedRecord;
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.RunClock;
+import com.lumendome.check.record.SiteLines;
+import com.lumendome.check.record.Word;
 import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

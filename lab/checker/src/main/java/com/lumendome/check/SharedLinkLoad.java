@@ -2,6 +2,8 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Promise.LINK_CAPACITY;
 
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.RunClock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;

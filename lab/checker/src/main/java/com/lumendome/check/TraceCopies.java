@@ -2,6 +2,11 @@ package com.lumendome.check;
 
 import static com.lumendome.check.Promise.TRACES;
 
+import com.lumendome.check.record.BadRecordException;
+import com.lumendome.check.record.Cursor;
+import com.lumendome.check.record.MappedRecord;
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.Spans;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

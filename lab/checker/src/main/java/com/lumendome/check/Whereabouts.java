@@ -1,7 +1,10 @@
 package com.lumendome.check;
 
-import static com.lumendome.check.Spans.FOREVER;
+import static com.lumendome.check.record.Spans.FOREVER;
 
+import com.lumendome.check.record.Incarnation;
+import com.lumendome.check.record.Run;
+import com.lumendome.check.record.Spans;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -3,6 +3,7 @@ package com.lumendome.check;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.check.record.BadRecordException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,6 +2,7 @@ package com.lumendome.check;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.check.record.BadRecordException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -5,6 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.packager.container.Mp4Tags;
+import com.lumendome.packager.container.PacketTimes;
+import com.lumendome.packager.container.SphereTags;
+import com.lumendome.packager.container.SphereTurn;
+import com.lumendome.packager.container.TransportStream;
+import com.lumendome.packager.encode.AccessUnits;
+import com.lumendome.packager.encode.Distortion;
+import com.lumendome.packager.encode.LadderCalibration;
+import com.lumendome.packager.source.FilmLayout;
+import com.lumendome.packager.source.SourcePicture;
+import com.lumendome.packager.source.SourceSound;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -26,12 +26,12 @@ import com.lumendome.cli.shows.WarmCommand;
 import com.lumendome.cli.traces.TracesCommand;
 import com.lumendome.cli.upgrade.UpgradeCommand;
 import com.lumendome.cli.viewings.ViewingsCommand;
+import com.lumendome.host.Causes;
+import com.lumendome.host.TypedInput;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
-import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.TypedInput;
-import com.lumendome.node.http.HttpError;
+import com.lumendome.transport.http.HttpError;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
@@ -89,7 +89,7 @@ public final class Lumen {
     System.exit(status);
   }
 
-  static int run(CommandLine command, String... args) {
+  public static int run(CommandLine command, String... args) {
     try {
       HostDefaults.checkReadable(args);
       return command.execute(args);
@@ -99,7 +99,7 @@ public final class Lumen {
     }
   }
 
-  static CommandLine commandLine() {
+  public static CommandLine commandLine() {
     CommandLine lumen = new CommandLine(new Lumen());
     Extension.installed().ifPresent(more -> more.commands().forEach(lumen::addSubcommand));
     return lumen

@@ -2,9 +2,9 @@ package com.lumendome.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.Privilege;
 import com.lumendome.media.Digest;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.Privilege;
 import java.util.stream.Stream;
 
 /**

@@ -1,8 +1,8 @@
 package com.lumendome.web;
 
+import com.lumendome.config.Address;
+import com.lumendome.config.ClusterFile;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.ClusterFile;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;

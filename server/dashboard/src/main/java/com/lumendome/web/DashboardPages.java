@@ -2,8 +2,8 @@ package com.lumendome.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.node.files.Gzip;
-import com.lumendome.node.http.Json;
+import com.lumendome.host.Json;
+import com.lumendome.host.files.Gzip;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;

@@ -1,8 +1,8 @@
 package com.lumendome.web;
 
+import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
-import com.lumendome.node.http.Json;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;

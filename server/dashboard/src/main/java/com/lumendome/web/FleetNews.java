@@ -1,13 +1,13 @@
 package com.lumendome.web;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.MapEdition;
+import com.lumendome.config.Member;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.fleet.HeardSite;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.map.MapClient;
+import com.lumendome.routing.HeardSite;
+import com.lumendome.state.map.MapClient;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;

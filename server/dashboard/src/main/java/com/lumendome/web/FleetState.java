@@ -1,9 +1,9 @@
 package com.lumendome.web;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.config.SiteSpec;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.web.FleetView.Event;
 import com.lumendome.web.FleetView.Takeover;
 import java.util.Collections;

@@ -1,10 +1,10 @@
 package com.lumendome.web;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteMachines;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SiteMachines;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.routing.FleetMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

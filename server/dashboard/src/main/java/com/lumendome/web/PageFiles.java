@@ -2,8 +2,8 @@ package com.lumendome.web;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.host.files.Gzip;
 import com.lumendome.media.Digest;
-import com.lumendome.node.files.Gzip;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -1,6 +1,6 @@
 package com.lumendome.web;
 
-import com.lumendome.node.fleet.HeardSite;
+import com.lumendome.routing.HeardSite;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;

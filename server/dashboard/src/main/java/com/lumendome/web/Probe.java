@@ -1,12 +1,12 @@
 package com.lumendome.web;
 
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.Json;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;

@@ -1,14 +1,14 @@
 package com.lumendome.web;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.MapEdition;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.host.files.Folders;
+import com.lumendome.keys.Keys;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.Keys;
+import com.lumendome.transport.client.OperatorClient;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;

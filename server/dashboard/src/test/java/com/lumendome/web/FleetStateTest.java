@@ -2,9 +2,9 @@ package com.lumendome.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Settings;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Settings;
+import com.lumendome.keys.LocalCluster;
 import com.lumendome.web.FleetView.Event;
 import com.lumendome.web.FleetView.Event.Kind;
 import com.lumendome.web.FleetView.Takeover;

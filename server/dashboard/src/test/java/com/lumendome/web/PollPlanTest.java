@@ -2,8 +2,8 @@ package com.lumendome.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.fleet.HeardSite;
-import com.lumendome.node.http.Json;
+import com.lumendome.host.Json;
+import com.lumendome.routing.HeardSite;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -1,9 +1,10 @@
 package com.lumendome.node;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.KeptMap;
-import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.map.MapClient;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.KeptMap;
+import com.lumendome.config.MapEdition;
+import com.lumendome.host.Causes;
+import com.lumendome.state.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Objects;

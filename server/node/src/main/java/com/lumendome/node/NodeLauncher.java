@@ -1,8 +1,10 @@
 package com.lumendome.node;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.EdgeMemory;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.host.Jdk;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;

@@ -2,9 +2,9 @@ package com.lumendome.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.node.config.Role;
-import com.lumendome.node.http.Json;
-import com.lumendome.node.http.Response;
+import com.lumendome.config.Role;
+import com.lumendome.host.Json;
+import com.lumendome.transport.http.Response;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;

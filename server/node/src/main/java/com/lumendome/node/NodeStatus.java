@@ -1,6 +1,6 @@
 package com.lumendome.node;
 
-import com.lumendome.node.config.ClusterFile;
+import com.lumendome.config.ClusterFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

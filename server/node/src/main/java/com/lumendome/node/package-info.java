@@ -1,4 +1,4 @@
-/** What every server shares: the cluster file, keys, TLS, HTTP, peer links and metrics. */
+/** A running node: its life, its configuration, its status and its metrics. */
 @NullMarked
 package com.lumendome.node;
 

@@ -2,9 +2,10 @@ package com.lumendome.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Settings;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.EdgeMemory;
+import com.lumendome.config.Settings;
+import com.lumendome.keys.LocalCluster;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

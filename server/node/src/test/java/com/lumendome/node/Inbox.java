@@ -3,7 +3,7 @@ package com.lumendome.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.machine.PeerMachine;
-import com.lumendome.node.net.PeerLane;
+import com.lumendome.transport.peers.PeerLane;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 

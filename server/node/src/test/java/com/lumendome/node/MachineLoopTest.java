@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.BadInputException;
+import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,8 +3,8 @@ package com.lumendome.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.MapEdition;
+import com.lumendome.config.MapEdition;
+import com.lumendome.keys.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

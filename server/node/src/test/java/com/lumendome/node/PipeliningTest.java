@@ -2,11 +2,11 @@ package com.lumendome.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.fill.Urgency;
-import com.lumendome.node.http.Access;
-import com.lumendome.node.http.HttpPool;
-import com.lumendome.node.http.NodeClient;
-import com.lumendome.node.http.Response;
+import com.lumendome.transport.client.HttpPool;
+import com.lumendome.transport.client.NodeClient;
+import com.lumendome.transport.http.Access;
+import com.lumendome.transport.http.Response;
+import com.lumendome.transport.pacing.Urgency;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -3,9 +3,9 @@ package com.lumendome.node;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.http.HttpConnection;
-import com.lumendome.node.http.Routes;
-import com.lumendome.node.net.PortBounds;
+import com.lumendome.transport.http.HttpConnection;
+import com.lumendome.transport.http.Routes;
+import com.lumendome.transport.peers.PortBounds;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

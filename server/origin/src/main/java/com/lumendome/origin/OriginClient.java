@@ -1,13 +1,17 @@
 package com.lumendome.origin;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.keys.Ticket;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.catalogue.CatalogueChange.Copy;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.ops.NodePoll;
+import com.lumendome.origin.publishing.LocalLeftovers;
+import com.lumendome.origin.sales.TicketOffice;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.UnfinishedShow;
+import com.lumendome.state.catalogue.CatalogueChange.Copy;
+import com.lumendome.transport.client.NodePoll;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.lumendome.origin;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.ShowStorage.Span;
+import com.lumendome.origin.storage.ShowStorage.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;

@@ -1,6 +1,6 @@
 package com.lumendome.origin;
 
-import com.lumendome.origin.ShowStorage.Span;
+import com.lumendome.origin.storage.ShowStorage.Span;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -3,19 +3,24 @@ package com.lumendome.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Role;
+import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
-import com.lumendome.node.catalogue.Av1Rule;
-import com.lumendome.node.catalogue.CatalogueChange;
-import com.lumendome.node.catalogue.CatalogueClient;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.AccessChange;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.publishing.SyntheticShow;
+import com.lumendome.origin.sales.TicketOffice;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.ShowStorage;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.access.AccessChange;
+import com.lumendome.state.catalogue.Av1Rule;
+import com.lumendome.state.catalogue.CatalogueChange;
+import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.tickets.AccessClient;
+import com.lumendome.tickets.NodeAccess;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -27,23 +32,23 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 
 /** Origins that share a control log in memory. */
-final class OriginRig implements AutoCloseable {
-  static final Duration WAIT = Duration.ofSeconds(30);
+public final class OriginRig implements AutoCloseable {
+  public static final Duration WAIT = Duration.ofSeconds(30);
 
-  final MemoryLog log;
-  final CatalogueClient catalogue;
+  public final MemoryLog log;
+  public final CatalogueClient catalogue;
   final Path file;
-  final ClusterFile cluster;
-  final Path shows;
-  final OperatorClient operator;
-  final OriginClient origins;
+  public final ClusterFile cluster;
+  public final Path shows;
+  public final OperatorClient operator;
+  public final OriginClient origins;
   private final Map<String, Node> nodes = new HashMap<>();
 
-  OriginRig(Path folder) throws IOException {
+  public OriginRig(Path folder) throws IOException {
     this(folder, new MemoryLog());
   }
 
-  OriginRig(Path folder, MemoryLog log) throws IOException {
+  public OriginRig(Path folder, MemoryLog log) throws IOException {
     this.log = log;
     catalogue = new CatalogueClient(log);
     file = folder.resolve("cluster.yaml");
@@ -57,24 +62,24 @@ final class OriginRig implements AutoCloseable {
         .forEach(each -> new AccessChange.RegistrarMerged(each.id()).proposeTo(log).join());
   }
 
-  static String publish(Path to, String title, int seed) throws IOException {
+  public static String publish(Path to, String title, int seed) throws IOException {
     return new Publisher(to).publish(title, seed, 2, 0.01, _ -> {}).id().toString();
   }
 
   /** As a publish does that is about to commit the show by itself. */
-  static CatalogueChange.Copy store(Path to, String title, int seed) throws IOException {
+  public static CatalogueChange.Copy store(Path to, String title, int seed) throws IOException {
     return new Publisher(to)
         .store(new SyntheticShow(title, seed, 2, 0.01), Av1Rule.ALWAYS, _ -> {});
   }
 
   /** As {@code lumen publish} does. */
-  void commit(CatalogueChange.Copy copy, boolean inBucket) {
+  public void commit(CatalogueChange.Copy copy, boolean inBucket) {
     origins.look(copy.id());
     catalogue.commit(new CatalogueChange.Sell(copy, inBucket));
   }
 
   /** A storage that tells of each call before it answers. */
-  static ShowStorage watched(Path shows, BiConsumer<String, List<Object>> onCall) {
+  public static ShowStorage watched(Path shows, BiConsumer<String, List<Object>> onCall) {
     return (ShowStorage)
         Proxy.newProxyInstance(
             OriginRig.class.getClassLoader(),
@@ -89,11 +94,11 @@ final class OriginRig implements AutoCloseable {
             });
   }
 
-  Node start(String id) throws IOException {
+  public Node start(String id) throws IOException {
     return start(id, new FolderStorage(shows));
   }
 
-  Node start(String id, ShowStorage storage) throws IOException {
+  public Node start(String id, ShowStorage storage) throws IOException {
     Node node = new Node(file, id, Role.ORIGIN);
     nodes.put(id, node);
     OriginServer.install(node, storage, new NodeAccess(node, log));
@@ -101,7 +106,7 @@ final class OriginRig implements AutoCloseable {
     return node;
   }
 
-  void stop(String id) {
+  public void stop(String id) {
     nodes.entrySet().stream()
         .filter(node -> node.getKey().equals(id))
         .forEach(node -> node.getValue().close());
@@ -109,7 +114,7 @@ final class OriginRig implements AutoCloseable {
   }
 
   /** Returns once the origins that run have done their part. */
-  AccessClient.Delivery unpublish(String id) {
+  public AccessClient.Delivery unpublish(String id) {
     long index = catalogue.commit(new CatalogueChange.Unpublish(id, List.of())).index();
     AccessClient.Delivery delivery =
         new AccessClient(cluster, operator).confirm(index, List.of(id));
@@ -117,12 +122,12 @@ final class OriginRig implements AutoCloseable {
     return delivery;
   }
 
-  TicketOffice.Issued sell(String origin, String show) throws IOException {
+  public TicketOffice.Issued sell(String origin, String show) throws IOException {
     TicketOffice.Order order = new TicketOffice.Order(show, List.of("ann"), null);
     return operator.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
   }
 
-  HttpError refusal(String origin, String show) {
+  public HttpError refusal(String origin, String show) {
     return catchThrowableOfType(HttpError.class, () -> sell(origin, show));
   }
 

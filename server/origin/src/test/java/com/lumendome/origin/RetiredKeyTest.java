@@ -3,12 +3,13 @@ package com.lumendome.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.config.Role;
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.TicketKeys;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.TicketKeys;
-import com.lumendome.node.tickets.AccessChange;
-import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.state.access.AccessChange;
+import com.lumendome.tickets.NodeAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,6 +1,12 @@
 package com.lumendome.packager;
 
 import com.lumendome.media.Grid;
+import com.lumendome.packager.encode.Distortion;
+import com.lumendome.packager.encode.LadderCalibration;
+import com.lumendome.packager.ffmpeg.Ffmpeg;
+import com.lumendome.packager.source.SourceDecoder;
+import com.lumendome.packager.source.SourcePicture;
+import com.lumendome.packager.source.SourceVideo;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -3,15 +3,16 @@ package com.lumendome.packager;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.Digest;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.files.Folders;
-import com.lumendome.origin.EachSegment;
-import com.lumendome.origin.PartDraft;
-import com.lumendome.origin.SegmentFiles;
-import com.lumendome.origin.ShowDraft;
-import com.lumendome.origin.ShowFolder;
-import com.lumendome.origin.UnfinishedShow;
+import com.lumendome.origin.publishing.PartDraft;
+import com.lumendome.origin.publishing.ShowDraft;
+import com.lumendome.origin.storage.EachSegment;
+import com.lumendome.origin.storage.SegmentFiles;
+import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.origin.storage.UnfinishedShow;
+import com.lumendome.packager.encode.VideoEncoding;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
@@ -40,7 +41,7 @@ public final class PartStore {
   private final Digest recipe;
 
   /** A part of which every byte has been checked. */
-  record Whole(ShowFolder folder, int from, VideoEncoding.Made made) {}
+  public record Whole(ShowFolder folder, int from, VideoEncoding.Made made) {}
 
   public PartStore(Path folder, VideoShow show) throws IOException {
     this.folder = folder;
@@ -101,7 +102,7 @@ public final class PartStore {
   }
 
   /** Empty if it is missing or damaged. */
-  Optional<Whole> check(FilmPart part) throws IOException {
+  public Optional<Whole> check(FilmPart part) throws IOException {
     int from = part.from(show.encodedSeconds());
     ShowFolder place = new ShowFolder(place(part));
     Path receipt = place.path().resolve(RECEIPT);
@@ -126,7 +127,7 @@ public final class PartStore {
     return intact.contains(false) ? Optional.empty() : Optional.of(new Whole(place, from, made));
   }
 
-  Path place(FilmPart part) {
+  public Path place(FilmPart part) {
     return folder.resolve(prefix() + part.number() + "-of-" + part.count());
   }
 

@@ -3,6 +3,7 @@ package com.lumendome.packager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.packager.ffmpeg.TestFilms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -15,19 +16,19 @@ import java.util.Optional;
  * Fails one chosen read of a film, whether Java or ffmpeg makes it. That takes a preloaded library,
  * so a story runs in a JVM of its own.
  */
-record FailingDisk(Path film) {
+public record FailingDisk(Path film) {
   private static final int FAILING_COUNT = 1_000_000;
 
   /** Needs a constructor with no arguments. */
-  interface Story {
+  public interface Story {
     void play(FailingDisk disk) throws Exception;
   }
 
-  interface Work<T> {
+  public interface Work<T> {
     T run() throws IOException;
   }
 
-  static void play(Class<? extends Story> story, Path film) throws Exception {
+  public static void play(Class<? extends Story> story, Path film) throws Exception {
     TestFilms.assumeInstalled("gcc");
     Path source = film.resolveSibling("failing-disk.c");
     try (InputStream text = FailingDisk.class.getResourceAsStream("/failing-disk.c")) {
@@ -67,7 +68,7 @@ record FailingDisk(Path film) {
   }
 
   /** Whichever read fails, the work must give what it does on a sound disk, or blame the disk. */
-  <T> void failEachRead(Work<T> work) throws IOException {
+  public <T> void failEachRead(Work<T> work) throws IOException {
     setCounter(0);
     T right = work.run();
     long reads = Files.size(counter());
@@ -80,7 +81,7 @@ record FailingDisk(Path film) {
   }
 
   /** Empty if the work blames the disk. Reads count from 1. */
-  <T> Optional<T> failing(long read, Work<T> work) throws IOException {
+  public <T> Optional<T> failing(long read, Work<T> work) throws IOException {
     setCounter(FAILING_COUNT - read);
     try {
       return Optional.of(work.run());
@@ -93,7 +94,7 @@ record FailingDisk(Path film) {
   }
 
   /** Since the last that was made to fail. */
-  long reads() {
+  public long reads() {
     return counter().toFile().length();
   }
 

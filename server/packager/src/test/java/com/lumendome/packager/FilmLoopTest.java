@@ -5,11 +5,12 @@ import static com.lumendome.media.VideoFormat.SOUND_PACKETS_A_SEGMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Chunks;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.Publisher;
-import com.lumendome.origin.SegmentFiles;
-import com.lumendome.origin.ShowFolder;
-import com.lumendome.origin.ShowMaker;
+import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.publishing.ShowMaker;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.SegmentFiles;
+import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.packager.ffmpeg.TestFilms;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.FloatBuffer;

@@ -1,13 +1,13 @@
 package com.lumendome.seats;
 
-import com.lumendome.node.MachineLoop;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ControlServer;
-import com.lumendome.node.erasures.ErasuresClient;
-import com.lumendome.node.map.MapFeed;
-import com.lumendome.node.tickets.AccessUpkeep;
-import com.lumendome.node.tickets.NodeAccess;
+import com.lumendome.node.control.ErasuresClient;
+import com.lumendome.node.control.MapFeed;
 import com.lumendome.seats.Registrar.Status;
+import com.lumendome.tickets.AccessUpkeep;
+import com.lumendome.tickets.NodeAccess;
+import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package com.lumendome.seats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Settings;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Settings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

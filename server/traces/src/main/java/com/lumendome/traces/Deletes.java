@@ -3,7 +3,7 @@ package com.lumendome.traces;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.Ban;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;

@@ -1,6 +1,6 @@
 package com.lumendome.traces;
 
-import com.lumendome.node.files.Boot;
+import com.lumendome.host.files.Boot;
 import com.lumendome.traces.wire.ClockReading;
 import java.nio.ByteBuffer;
 import java.util.HashMap;

@@ -1,6 +1,6 @@
 package com.lumendome.traces;
 
-import static com.lumendome.node.config.ClusterFile.GROUP_SIZE;
+import static com.lumendome.config.ClusterFile.GROUP_SIZE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;

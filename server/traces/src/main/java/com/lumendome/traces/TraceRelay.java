@@ -2,15 +2,15 @@ package com.lumendome.traces;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.control.ControlView;
+import com.lumendome.keys.Ticket;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
-import com.lumendome.node.control.ControlView;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.Erasures;
-import com.lumendome.node.keys.Ticket;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapReply;

@@ -1,7 +1,7 @@
 package com.lumendome.bench.load;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lumendome.bench.nginx.ServedShow.Wanted;
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.media.Grid;
-import com.lumendome.node.config.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;

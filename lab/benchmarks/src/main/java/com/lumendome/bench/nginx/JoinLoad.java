@@ -2,7 +2,7 @@ package com.lumendome.bench.nginx;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.lumendome.node.config.Address;
+import com.lumendome.config.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

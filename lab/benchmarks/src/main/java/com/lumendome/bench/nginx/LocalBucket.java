@@ -1,10 +1,10 @@
 package com.lumendome.bench.nginx;
 
+import com.lumendome.config.Address;
+import com.lumendome.keys.Keys;
 import com.lumendome.lab.run.bucket.BucketFiller;
 import com.lumendome.lab.run.bucket.MinioServer;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

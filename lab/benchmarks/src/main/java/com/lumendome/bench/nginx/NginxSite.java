@@ -1,8 +1,8 @@
 package com.lumendome.bench.nginx;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
-import com.lumendome.node.config.Address;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;

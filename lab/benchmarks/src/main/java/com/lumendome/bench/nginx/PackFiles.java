@@ -5,7 +5,7 @@ import static com.lumendome.media.Grid.BASE_LEVEL;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.HashMap;

@@ -6,9 +6,9 @@ import static com.lumendome.media.Grid.TILES;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.Publisher;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,16 +1,16 @@
 package com.lumendome.bench.waits;
 
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Settings;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.config.Address;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.config.Settings;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.keys.KeyMaker;
+import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.ops.Table;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

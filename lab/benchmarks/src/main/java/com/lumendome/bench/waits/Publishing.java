@@ -4,13 +4,13 @@ import static com.lumendome.bench.waits.Stopwatch.require;
 
 import com.lumendome.bench.waits.Stopwatch.Lap;
 import com.lumendome.bench.waits.Stopwatch.Ran;
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
-import com.lumendome.node.files.Folders;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.Publisher;
-import com.lumendome.origin.SegmentFiles;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.SegmentFiles;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -1,7 +1,7 @@
 package com.lumendome.bench.waits;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.run.os.ExitHook;
-import com.lumendome.node.files.Folders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

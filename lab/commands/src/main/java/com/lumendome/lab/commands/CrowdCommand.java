@@ -1,6 +1,7 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
 import com.lumendome.lab.crowd.CrowdRehearsal;
@@ -8,7 +9,6 @@ import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;

@@ -1,5 +1,6 @@
 package com.lumendome.lab.commands;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.report.ReportJson;
 import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.NetworkMode;
@@ -8,7 +9,6 @@ import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.node.files.Folders;
 import com.lumendome.packager.VideoShow;
 import java.io.IOException;
 import java.io.InputStream;

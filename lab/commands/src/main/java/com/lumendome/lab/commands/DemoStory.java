@@ -1,12 +1,12 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.cli.access.WatchLink;
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.report.Timeline;
 import com.lumendome.lab.run.RunListener;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -1,11 +1,11 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.auction.Allocator;
-import com.lumendome.check.BadRecordException;
+import com.lumendome.check.record.BadRecordException;
 import com.lumendome.cli.common.Extension;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.policy.PolicyException;

@@ -1,10 +1,10 @@
 package com.lumendome.lab.commands;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.scenario.TraceReview;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,13 +1,13 @@
 package com.lumendome.lab.commands;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.run.FleetPlacement;
 import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.Placement;
 import com.lumendome.lab.run.Staging;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;

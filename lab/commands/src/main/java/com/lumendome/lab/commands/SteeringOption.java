@@ -1,6 +1,6 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.node.config.SteeringMode;
+import com.lumendome.config.SteeringMode;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 

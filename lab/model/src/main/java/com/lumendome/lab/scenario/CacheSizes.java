@@ -1,7 +1,7 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.SiteSpec;
 import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.SiteSpec;
 
 /**
  * The limits of one site's cache: the scenario's, or else its cluster's or the usual ones at its

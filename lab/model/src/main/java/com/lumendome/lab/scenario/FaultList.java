@@ -1,11 +1,11 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.lab.scenario.Fault.Direction;
 import com.lumendome.lab.scenario.Fault.From;
 import com.lumendome.lab.scenario.Scenario.Backend;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.media.Manifest;
-import com.lumendome.node.config.YamlValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

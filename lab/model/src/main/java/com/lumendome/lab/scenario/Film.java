@@ -1,7 +1,7 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.node.config.YamlValue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,15 +2,15 @@ package com.lumendome.lab.scenario;
 
 import static com.lumendome.media.Grid.SEGMENT_US;
 
+import com.lumendome.config.SitePlace;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.config.YamlValue;
 import com.lumendome.lab.heads.SyntheticHead;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.scenario.Recipe.Range;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
-import com.lumendome.node.config.SitePlace;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.config.YamlValue;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Viewport;
-import com.lumendome.node.config.YamlValue;
 import com.lumendome.player.decode.DecoderLimits;
 import java.util.Map;
 import java.util.Optional;

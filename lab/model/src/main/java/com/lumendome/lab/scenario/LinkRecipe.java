@@ -1,10 +1,10 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.lab.link.LinkTraceFiles;
 import com.lumendome.lab.link.WifiModel;
 import com.lumendome.lab.scenario.Recipe.Range;
-import com.lumendome.node.config.YamlValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.random.RandomGenerator;

@@ -1,11 +1,11 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.Member;
+import com.lumendome.config.SiteMachines;
+import com.lumendome.config.SitePlace;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.SiteMachines;
-import com.lumendome.node.config.SitePlace;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.YamlValue;
 
 /**
  * What lies between each origin and the sites.

@@ -1,6 +1,6 @@
 package com.lumendome.lab.scenario;
 
-import com.lumendome.node.config.YamlValue;
+import com.lumendome.config.YamlValue;
 
 /**
  * One more show of a {@code generate} block, which nobody has seen, and whose viewers all come to

@@ -1,11 +1,11 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.lab.heads.FireworkKind;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.Temperament;
 import com.lumendome.media.Decimals;
 import com.lumendome.media.Manifest;
-import com.lumendome.node.config.YamlValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;

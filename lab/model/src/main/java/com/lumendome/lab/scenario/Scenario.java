@@ -1,14 +1,14 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.SiteMachines;
+import com.lumendome.config.SitePlace;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.config.SteeringMode;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.SiteMachines;
-import com.lumendome.node.config.SitePlace;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.config.SteeringMode;
-import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.routing.FleetMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

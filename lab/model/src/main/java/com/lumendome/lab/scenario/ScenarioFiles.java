@@ -1,5 +1,6 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.SitePlace;
 import com.lumendome.lab.heads.TraceFiles;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.link.LinkTrace;
@@ -7,7 +8,6 @@ import com.lumendome.lab.link.LinkTraceFiles;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
-import com.lumendome.node.config.SitePlace;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;

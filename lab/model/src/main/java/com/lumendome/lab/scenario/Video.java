@@ -1,9 +1,9 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.config.YamlValue;
 import com.lumendome.lab.heads.TraceFiles;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.media.Grid;
-import com.lumendome.node.config.YamlValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package com.lumendome.lab.viewer;
 
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.routing.FleetMap;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;

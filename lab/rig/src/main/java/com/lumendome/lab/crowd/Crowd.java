@@ -1,5 +1,6 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.report.Scores;
@@ -13,7 +14,6 @@ import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Trace;
-import com.lumendome.node.config.ClusterFile;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;

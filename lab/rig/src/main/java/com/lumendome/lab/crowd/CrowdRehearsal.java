@@ -1,13 +1,13 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Show;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.lab.scenario.Scenario.Viewer;
 import com.lumendome.media.Grid;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

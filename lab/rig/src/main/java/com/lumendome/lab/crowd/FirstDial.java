@@ -1,12 +1,12 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.Address;
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.viewer.Stage;
 import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.ClusterFile;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -1,13 +1,12 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.TraceChunk;
-import com.lumendome.node.MachineLoop;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
@@ -17,6 +16,7 @@ import com.lumendome.player.Randomness;
 import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.transport.MachineLoop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;

@@ -1,13 +1,13 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.Address;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.Tls;
 import com.lumendome.lab.run.os.Usage;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.keys.Tls;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.ViewerCodec;

@@ -1,19 +1,19 @@
 package com.lumendome.lab.crowd;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.showings.Showing;
 import com.lumendome.origin.OriginServer;
-import com.lumendome.origin.ShowingOffice;
-import com.lumendome.origin.TicketOffice;
+import com.lumendome.origin.sales.ShowingOffice;
+import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.protocol.Hello;
+import com.lumendome.state.catalogue.Showing;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;

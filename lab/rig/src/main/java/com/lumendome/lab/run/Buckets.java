@@ -2,6 +2,9 @@ package com.lumendome.lab.run;
 
 import static com.lumendome.lab.scenario.Scenario.Backend.BUCKET_CACHE;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.StoreSpec;
+import com.lumendome.keys.Keys;
 import com.lumendome.lab.run.bucket.BucketFiller;
 import com.lumendome.lab.run.bucket.MinioServer;
 import com.lumendome.lab.run.net.NodeLocation;
@@ -9,12 +12,11 @@ import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.LocalNginx;
 import com.lumendome.lab.run.os.Tool;
+import com.lumendome.lab.run.shows.SegmentPool;
+import com.lumendome.lab.run.shows.ShowCache;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.StoreSpec;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

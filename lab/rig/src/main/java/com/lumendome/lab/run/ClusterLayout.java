@@ -1,5 +1,13 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.config.Security;
+import com.lumendome.config.Settings;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.host.KernelClock;
+import com.lumendome.keys.KeyMaker;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.crowd.HomeAddresses;
@@ -11,14 +19,6 @@ import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.config.Security;
-import com.lumendome.node.config.Settings;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.keys.KeyMaker;
-import com.lumendome.node.net.KernelClock;
 import com.lumendome.origin.SentLog;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,10 +1,10 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.net.NodeLocation;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

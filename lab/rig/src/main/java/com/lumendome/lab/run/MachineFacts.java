@@ -2,6 +2,7 @@ package com.lumendome.lab.run;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.lab.report.ReportJson;
+import com.lumendome.lab.run.meters.MachineUse;
 import com.lumendome.lab.scenario.Fault;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,9 +1,9 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.Address;
 import java.util.List;
 import java.util.Map;
 

@@ -2,7 +2,7 @@ package com.lumendome.lab.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.node.config.Address;
+import com.lumendome.config.Address;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.SiteMachines;
 import com.lumendome.lab.run.net.KernelNetwork;
 import com.lumendome.lab.run.net.LoopbackNetwork;
 import com.lumendome.lab.run.net.NearLinks;
@@ -12,7 +13,6 @@ import com.lumendome.lab.run.os.Usage;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.SiteMachines;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Locale;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One node's process and disk, through all its starts. One thread at a time applies faults to it;
  * any may ask about it.
  */
-final class NodeProcess {
+public final class NodeProcess {
   private enum State {
     RUNNING,
     CRASHED,
@@ -67,7 +67,7 @@ final class NodeProcess {
     this.died = died;
   }
 
-  boolean running() {
+  public boolean running() {
     return state == State.RUNNING;
   }
 
@@ -174,7 +174,7 @@ final class NodeProcess {
   }
 
   /** What all the node's processes have used so far. */
-  synchronized Usage usage() {
+  public synchronized Usage usage() {
     if (running()) {
       ofThisStart = Usage.of(process().toHandle()).orElse(ofThisStart);
     }

@@ -1,8 +1,8 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.net.NodeLocation;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,10 +1,10 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -13,7 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /** A cluster that is running on this machine, and the handles on it. */
-record Rig(
+public record Rig(
     RunFolder folder,
     ClusterFile cluster,
     RunNetwork network,
@@ -22,7 +22,7 @@ record Rig(
     Children children,
     Alarm alarm) {
   /** Whether the node is on this machine. */
-  boolean has(String id) {
+  public boolean has(String id) {
     return nodes.containsKey(id);
   }
 
@@ -36,7 +36,7 @@ record Rig(
     alarm.sleep(Duration.ZERO);
   }
 
-  NodeProcess node(String id) {
+  public NodeProcess node(String id) {
     return Objects.requireNonNull(nodes.get(id), id);
   }
 }

@@ -1,7 +1,7 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -98,7 +98,7 @@ public record RunFolder(Path root) {
     return disks().resolve(node);
   }
 
-  Path log(String process) {
+  public Path log(String process) {
     return root.resolve("logs").resolve(process + ".log");
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
@@ -9,7 +10,6 @@ import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.scenario.TraceReview;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.SteeringMode;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

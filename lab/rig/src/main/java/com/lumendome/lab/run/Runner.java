@@ -1,20 +1,23 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.disk.ThrottledDisk;
+import com.lumendome.lab.run.meters.LinkAudit;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.ExitHook;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.run.os.Usage;
+import com.lumendome.lab.run.shows.ShowCache;
+import com.lumendome.lab.run.shows.WarmDisks;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -2,12 +2,12 @@ package com.lumendome.lab.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

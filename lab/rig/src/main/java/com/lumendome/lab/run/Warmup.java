@@ -1,14 +1,15 @@
 package com.lumendome.lab.run;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.crowd.HistoryUploader;
+import com.lumendome.lab.run.shows.WarmDisks;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
-import com.lumendome.origin.UnfinishedShow;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.UnfinishedShow;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;

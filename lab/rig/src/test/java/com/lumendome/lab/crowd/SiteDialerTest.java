@@ -2,10 +2,10 @@ package com.lumendome.lab.crowd;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Settings;
-import com.lumendome.node.keys.KeyMaker;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Settings;
+import com.lumendome.keys.KeyMaker;
+import com.lumendome.keys.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;

@@ -3,8 +3,8 @@ package com.lumendome.lab.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.LocalCluster;
+import com.lumendome.config.Address;
+import com.lumendome.keys.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -3,7 +3,7 @@ package com.lumendome.lab.compare;
 import com.lumendome.lab.film.TileTable;
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.sim.Assets;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.lab.viewer.FrameListener;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.media.SegmentIndex;

@@ -10,7 +10,7 @@ import com.lumendome.lab.film.UntiledEncoder;
 import com.lumendome.lab.film.UntiledEncoder.Encoding;
 import com.lumendome.lab.scenario.Headset;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.lab.sim.Assets;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Trace;

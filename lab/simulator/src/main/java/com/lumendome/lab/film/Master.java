@@ -5,13 +5,13 @@ import static com.lumendome.media.Grid.ROWS;
 import static com.lumendome.media.Grid.TILES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.lab.run.ShowCache;
+import com.lumendome.lab.run.shows.ShowCache;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
-import com.lumendome.packager.Distortion;
-import com.lumendome.packager.Ffmpeg;
 import com.lumendome.packager.FilmFrames;
+import com.lumendome.packager.encode.Distortion;
+import com.lumendome.packager.ffmpeg.Ffmpeg;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

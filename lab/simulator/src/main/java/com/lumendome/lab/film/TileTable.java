@@ -10,7 +10,7 @@ import com.lumendome.media.Decimals;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.origin.ShowFolder;
+import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

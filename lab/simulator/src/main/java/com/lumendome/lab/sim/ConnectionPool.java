@@ -1,7 +1,7 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.node.http.HttpPool;
 import com.lumendome.protocol.ConnectionCost;
+import com.lumendome.transport.client.HttpPool;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;

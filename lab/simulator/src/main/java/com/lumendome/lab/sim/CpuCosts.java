@@ -14,7 +14,7 @@ import com.lumendome.edge.site.Shards;
  * @param compileUs what the compiler of an edge with one core has left to do when the first viewer
  *     comes. With more cores it has done more in its rehearsals
  */
-record CpuCosts(
+public record CpuCosts(
     double acceptUs,
     double handshakeUs,
     double messageUs,

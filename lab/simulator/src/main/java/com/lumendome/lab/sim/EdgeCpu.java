@@ -7,18 +7,18 @@ import java.util.List;
  * The cores of one start of an edge. Its kinds of thread each work through a queue, and those that
  * have work share the cores equally, as under Linux. Work that costs nothing is done at once.
  */
-final class EdgeCpu {
+public final class EdgeCpu {
   /** The cores are shared out anew this often. */
   private static final long SLICE_US = 1_000;
 
   /** The serving threads' CPU is measured over this long, as a real edge's is. */
   private static final long MEASURE_US = 100_000;
 
-  final CpuCosts costs;
+  public final CpuCosts costs;
   final int cores;
   final Threads site;
-  final Threads serving;
-  final Threads handshaking;
+  public final Threads serving;
+  public final Threads handshaking;
 
   private final Threads compiler;
   private final Host host;
@@ -32,7 +32,7 @@ final class EdgeCpu {
   private record Job(long queuedAtUs, double costUs, Runnable done) {}
 
   /** Threads that take jobs from one queue. */
-  final class Threads {
+  public final class Threads {
     private final int count;
     private final ArrayDeque<Job> jobs = new ArrayDeque<>();
 
@@ -46,7 +46,7 @@ final class EdgeCpu {
       this.count = count;
     }
 
-    void run(double costUs, Runnable done) {
+    public void run(double costUs, Runnable done) {
       if (costUs == 0 && !held) {
         done.run();
       } else {
@@ -56,7 +56,7 @@ final class EdgeCpu {
     }
 
     /** For a job that has just ended, and goes on with a second part. */
-    void runNext(double costUs, Runnable done) {
+    public void runNext(double costUs, Runnable done) {
       if (costUs == 0) {
         done.run();
       } else {
@@ -111,7 +111,7 @@ final class EdgeCpu {
   }
 
   /** Real viewers take paths that no rehearsal did, so the first sets the compiler off. */
-  void viewerCame() {
+  public void viewerCame() {
     if (!visited) {
       visited = true;
       compiler.run(costs.compileUs() / cores, () -> {});

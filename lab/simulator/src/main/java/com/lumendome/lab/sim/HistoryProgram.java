@@ -1,6 +1,7 @@
 package com.lumendome.lab.sim;
 
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;

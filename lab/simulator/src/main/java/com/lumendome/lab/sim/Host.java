@@ -3,6 +3,10 @@ package com.lumendome.lab.sim;
 import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.sim.engine.MessageChance;
+import com.lumendome.lab.sim.engine.NodeClock;
+import com.lumendome.lab.sim.media.DiskQueue;
+import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import java.util.ArrayList;
@@ -11,7 +15,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** One simulated machine: it ticks its program, and meets its faults. All runs on its own lane. */
-final class Host implements Peers {
+public final class Host implements Peers {
   /** From a restart until the program runs. */
   static final long BOOT_US = 500_000;
 
@@ -68,15 +72,15 @@ final class Host implements Peers {
     return name;
   }
 
-  Lane lane() {
+  public Lane lane() {
     return lane;
   }
 
-  Outages outages() {
+  public Outages outages() {
     return outages;
   }
 
-  DiskQueue disk() {
+  public DiskQueue disk() {
     return disk;
   }
 
@@ -90,7 +94,7 @@ final class Host implements Peers {
   }
 
   /** What the machine's own clock reads. */
-  long clockUs() {
+  public long clockUs() {
     return clock.read(lane.nowUs());
   }
 
@@ -99,11 +103,11 @@ final class Host implements Peers {
     return lane.nowUs() + clock.trueSpanUs(readingUs - clockUs());
   }
 
-  boolean up() {
+  public boolean up() {
     return machine != null;
   }
 
-  int life() {
+  public int life() {
     return life;
   }
 
@@ -120,7 +124,7 @@ final class Host implements Peers {
   }
 
   /** Runs something in the process: now, when it thaws, or never if it is down. */
-  void run(Runnable action) {
+  public void run(Runnable action) {
     if (lane.nowUs() < frozenUntilUs || !backlog.isEmpty()) {
       backlog.add(action);
     } else if (up()) {
@@ -129,7 +133,7 @@ final class Host implements Peers {
   }
 
   /** Runs something in the process at a true time, or at once if that has come. */
-  void runAt(long atUs, Runnable action) {
+  public void runAt(long atUs, Runnable action) {
     if (atUs <= lane.nowUs()) {
       action.run();
     } else {
@@ -138,7 +142,7 @@ final class Host implements Peers {
   }
 
   /** Runs something on the machine at a true time, unless it dies first. */
-  void later(long atUs, Runnable action) {
+  public void later(long atUs, Runnable action) {
     int born = life;
     lane.at(
         atUs,

@@ -1,6 +1,6 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.node.config.SiteMachines;
+import com.lumendome.config.SiteMachines;
 
 /**
  * From a time on, one machine runs on another map of its site.

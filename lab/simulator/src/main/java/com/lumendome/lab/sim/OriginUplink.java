@@ -2,7 +2,7 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.viewer.Line;
-import com.lumendome.node.fill.SendQueue;
+import com.lumendome.transport.pacing.SendQueue;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -16,7 +16,7 @@ import java.util.SplittableRandom;
  * holds of such windows, the excess share of turns and pings is lost whole, and only TCP's timer
  * repairs that.
  */
-final class OriginUplink {
+public final class OriginUplink {
   private static final long QUEUE_US = Scenario.Site.USUAL_QUEUE_US;
 
   /** One connection's turn: ten packets, or on a wide link what it carries in a millisecond. */
@@ -29,7 +29,7 @@ final class OriginUplink {
   private static final long TIMEOUT_US = 200_000;
 
   /** Where an answer goes. Every call comes on the origin's lane. */
-  interface Receiver {
+  public interface Receiver {
     int connections();
 
     boolean hasHungUp();

@@ -9,7 +9,7 @@ import java.util.TreeSet;
  * When one node is down, frozen or cut off. It follows from the schedule alone, so any lane may
  * ask.
  */
-final class Outages {
+public final class Outages {
   static final long FOREVER = Long.MAX_VALUE / 2;
 
   /** TCP's first retransmission timeout on Linux, which then doubles. */
@@ -21,7 +21,7 @@ final class Outages {
   private final List<Span> pauses = new ArrayList<>();
 
   /** One way across one of the node's links. */
-  enum Way {
+  public enum Way {
     FROM_VIEWERS,
     TO_VIEWERS,
     FROM_CLUSTER,
@@ -61,7 +61,7 @@ final class Outages {
     stops.add(new Span(downSinceUs, FOREVER));
   }
 
-  boolean cut(Way way, long atUs) {
+  public boolean cut(Way way, long atUs) {
     for (int i = 0; i < cuts.size(); i++) {
       Fault.Isolate cut = cuts.get(i);
       if (atUs >= cut.atUs() && atUs < cut.atUs() + cut.forUs() && way.isCutBy(cut)) {
@@ -80,7 +80,7 @@ final class Outages {
   }
 
   /** Whether the node's kernel answers a viewer's SYN, as it does while the process is paused. */
-  boolean accepts(long atUs) {
+  public boolean accepts(long atUs) {
     return !cut(Way.FROM_VIEWERS, atUs) && !cut(Way.TO_VIEWERS, atUs) && !within(stops, atUs);
   }
 
@@ -89,13 +89,13 @@ final class Outages {
   }
 
   /** Whether the power is cut after the first time, and no later than the second. */
-  boolean diesBetween(long afterUs, long untilUs) {
+  public boolean diesBetween(long afterUs, long untilUs) {
     Long deathUs = deathsUs.higher(afterUs);
     return deathUs != null && deathUs <= untilUs;
   }
 
   /** When TCP gets through bytes that it first sends at {@code atUs}, to or from a viewer. */
-  long through(Way way, long atUs) {
+  public long through(Way way, long atUs) {
     long tryUs = atUs;
     for (long timeoutUs = RETRANSMIT_US; blocksTcp(way, tryUs); timeoutUs *= 2) {
       tryUs += timeoutUs;

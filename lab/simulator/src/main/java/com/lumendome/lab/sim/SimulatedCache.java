@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.config.EdgeMemory;
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.cache.machine.peers.PeerReply;
 import com.lumendome.edge.cache.machine.peers.PeerRequest;
@@ -10,10 +11,11 @@ import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.lab.scenario.CacheSizes;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.PhantomDisk;
+import com.lumendome.lab.sim.media.PhantomSlabs;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
-import com.lumendome.node.EdgeMemory;
-import com.lumendome.node.fill.Urgency;
+import com.lumendome.transport.pacing.Urgency;
 import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import java.util.ArrayDeque;
 import java.util.List;

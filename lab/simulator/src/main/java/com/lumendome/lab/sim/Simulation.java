@@ -9,6 +9,8 @@ import com.lumendome.lab.report.ViewerFigures;
 import com.lumendome.lab.run.RunFolder;
 import com.lumendome.lab.run.RunRecord;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.lab.sim.media.PhantomShow;
 import com.lumendome.lab.viewer.FrameListener;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.ViewerRecordWriter;

@@ -18,16 +18,17 @@ import com.lumendome.lab.link.SharedLink;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.PhantomDisk;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Decimals;
 import com.lumendome.media.Digest;
-import com.lumendome.node.fill.Urgency;
-import com.lumendome.node.fleet.FleetGossip;
-import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.fleet.Router;
-import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.routing.FleetGossip;
+import com.lumendome.routing.FleetMap;
+import com.lumendome.routing.Router;
+import com.lumendome.routing.ViewerPlace;
+import com.lumendome.transport.pacing.Urgency;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -41,7 +42,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** An edge: the production site and cache, and its link to the viewers. */
-final class SiteProgram implements Program, SiteLog {
+public final class SiteProgram implements Program, SiteLog {
 
   private static final Answer WRONG_BYTES =
       new Answer.Failed(Answer.Reason.WRONG_BYTES, "a tile is wrong");
@@ -89,15 +90,15 @@ final class SiteProgram implements Program, SiteLog {
   }
 
   /** The running site. */
-  Site site() {
+  public Site site() {
     return Objects.requireNonNull(site);
   }
 
-  PortRule portRule() {
+  public PortRule portRule() {
     return portRule;
   }
 
-  EdgeCpu cpu() {
+  public EdgeCpu cpu() {
     return Objects.requireNonNull(cpu);
   }
 
@@ -107,22 +108,22 @@ final class SiteProgram implements Program, SiteLog {
   }
 
   /** Queues bytes on the link, and says when the last of them has left. */
-  long carry(double wireBytes, long atUs) {
+  public long carry(double wireBytes, long atUs) {
     return link.carry(wireBytes, atUs);
   }
 
   /** The same for one packet, which a full queue drops. */
-  long offer(int wireBytes, long atUs) {
+  public long offer(int wireBytes, long atUs) {
     sawPackets = true;
     return link.offer(wireBytes, atUs);
   }
 
-  double wireBytesPerSecond() {
+  public double wireBytesPerSecond() {
     return linkMbps * 1e6 / 8;
   }
 
   /** It is on the true clock, and only paths that are played by packets are in it. */
-  WirePlan plan() {
+  public WirePlan plan() {
     return plan;
   }
 
@@ -198,7 +199,7 @@ final class SiteProgram implements Program, SiteLog {
     }
   }
 
-  SiteMessage.Directions direct(String near, Digest show) {
+  public SiteMessage.Directions direct(String near, Digest show) {
     Router.Routing to =
         Objects.requireNonNull(router)
             .route(new ViewerPlace.Near(near), show, world.host(spec.id()).clockUs());

@@ -3,7 +3,7 @@ package com.lumendome.lab.sim;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.machine.PeerMachine;
-import com.lumendome.node.control.MemoryLog;
+import com.lumendome.state.MemoryLog;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;

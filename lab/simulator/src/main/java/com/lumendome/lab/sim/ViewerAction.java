@@ -9,7 +9,7 @@ public record ViewerAction(Kind kind, String viewer, long atUs, long forUs) {
     STOPS_READING
   }
 
-  long untilUs() {
+  public long untilUs() {
     return atUs + forUs;
   }
 }

@@ -7,6 +7,10 @@ import com.lumendome.lab.report.DistinctBytes;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.engine.Engine;
+import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.lab.sim.media.PhantomShow;
+import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.media.Digest;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.SeatMap;
@@ -21,7 +25,7 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario's nodes and shows, set up on an engine. After that every lane may read it. */
-final class World {
+public final class World {
   /** Nodes start this long before the run, so that they may grant from its first moment. */
   private static final long WARM_UP_US = 2_000_000;
 
@@ -114,7 +118,7 @@ final class World {
         .toList();
   }
 
-  Map<Digest, PhantomShow> published() {
+  public Map<Digest, PhantomShow> published() {
     return published;
   }
 

@@ -2,8 +2,8 @@ package com.lumendome.lab.trials;
 
 import static com.lumendome.node.ops.Table.cell;
 
+import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.http.Json;
 import com.lumendome.node.ops.Table;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package com.lumendome.lab.trials;
 
+import com.lumendome.config.SiteMachines;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.MapEdit;
-import com.lumendome.node.config.SiteMachines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -2,6 +2,7 @@ package com.lumendome.lab.trials;
 
 import static java.util.stream.Collectors.toMap;
 
+import com.lumendome.config.SitePlace;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.SyntheticHead;
 import com.lumendome.lab.heads.Temperament;
@@ -14,7 +15,6 @@ import com.lumendome.lab.scenario.MachineSpread;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.SimulatedConditions;
 import com.lumendome.lab.sim.ViewerAction;
-import com.lumendome.node.config.SitePlace;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

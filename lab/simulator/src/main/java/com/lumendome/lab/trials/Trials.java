@@ -1,11 +1,11 @@
 package com.lumendome.lab.trials;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.policy.Policy;
-import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.lab.trials.Outcomes.Outcome;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

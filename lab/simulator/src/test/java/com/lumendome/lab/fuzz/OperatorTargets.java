@@ -3,8 +3,8 @@ package com.lumendome.lab.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.Erasures;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.Purge;

@@ -2,6 +2,7 @@ package com.lumendome.lab.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.Obstacle;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.Residence;
@@ -11,7 +12,6 @@ import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.edge.steering.SteeringSite;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SteeringMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

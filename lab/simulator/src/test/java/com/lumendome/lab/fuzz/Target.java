@@ -1,9 +1,9 @@
 package com.lumendome.lab.fuzz;
 
-import com.lumendome.check.BadRecordException;
+import com.lumendome.check.record.BadRecordException;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.http.HttpError;
 import com.lumendome.player.PlayerException;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.scenario.ScenarioReader;
-import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
 import com.lumendome.lab.sim.SimulationSettings;
+import com.lumendome.lab.sim.media.Assets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -7,6 +7,7 @@ import com.lumendome.lab.link.LinkTrace.Step;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.LinkConditions;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -6,6 +6,7 @@ import com.lumendome.lab.policy.Policies;
 import com.lumendome.lab.report.Quality;
 import com.lumendome.lab.scenario.Headset;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.media.Lens;
 import com.lumendome.player.decode.DecoderLimits;
 import java.util.Optional;

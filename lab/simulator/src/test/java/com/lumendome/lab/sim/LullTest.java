@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.ViewerRecordWriter;
 import java.io.IOException;

@@ -8,6 +8,7 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioFiles;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.lab.sim.media.Assets;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;

@@ -6,6 +6,7 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -2,6 +2,7 @@ package com.lumendome.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.lab.sim.engine.Engine;
 import com.lumendome.machine.PeerMachine;
 import java.util.List;
 import java.util.SplittableRandom;

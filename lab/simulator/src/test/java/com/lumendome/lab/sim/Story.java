@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.SyntheticHead;
 import com.lumendome.lab.heads.Temperament;
@@ -8,7 +9,7 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
-import com.lumendome.node.config.SteeringMode;
+import com.lumendome.lab.sim.media.Assets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -2,10 +2,10 @@ package com.lumendome.lab.trials;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.Simulation;
-import com.lumendome.node.files.Folders;
 import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package com.lumendome.lab.trials;
 
 import com.lumendome.lab.policy.LumenPolicy;
-import com.lumendome.lab.sim.Assets;
 import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.media.Assets;
 import java.io.IOException;
 import java.nio.file.Path;
 

@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.cache.machine.CacheMachine;
 import com.lumendome.edge.site.link.LinkBudget;
-import com.lumendome.node.Background;
-import com.lumendome.node.MachineLoop;
+import com.lumendome.host.Background;
+import com.lumendome.transport.MachineLoop;
 import io.netty.channel.DefaultEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Queue;

@@ -12,7 +12,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.MachineLoop;
+import com.lumendome.transport.MachineLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -5,7 +5,7 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.fill.Urgency;
+import com.lumendome.transport.pacing.Urgency;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;

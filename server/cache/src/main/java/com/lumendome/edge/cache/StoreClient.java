@@ -1,8 +1,8 @@
 package com.lumendome.edge.cache;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.net.Names;
+import com.lumendome.config.Address;
+import com.lumendome.transport.peers.Names;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,7 +3,7 @@ package com.lumendome.edge.cache;
 import com.lumendome.edge.cache.StoreClient.Kept;
 import com.lumendome.edge.cache.StoreClient.Reply;
 import com.lumendome.media.Grid;
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

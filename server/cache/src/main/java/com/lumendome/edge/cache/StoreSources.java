@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache;
 
-import com.lumendome.node.net.Names;
+import com.lumendome.transport.peers.Names;
 import java.net.InetAddress;
 import java.net.URI;
 import java.time.Duration;

@@ -1,8 +1,8 @@
 package com.lumendome.cli.access;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.fleet.AddressRanges;
-import com.lumendome.node.fleet.ViewerPlace;
+import com.lumendome.routing.AddressRanges;
+import com.lumendome.routing.ViewerPlace;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;

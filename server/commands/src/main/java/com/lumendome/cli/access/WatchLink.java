@@ -3,11 +3,11 @@ package com.lumendome.cli.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.keys.Keys;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.keys.Keys;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.routing.FleetMap;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URLEncoder;

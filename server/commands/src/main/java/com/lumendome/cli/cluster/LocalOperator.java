@@ -1,16 +1,16 @@
 package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.upgrade.UpgradeRun;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.MapBasis;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.host.Causes;
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.MapBasis;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.FormatGate;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.OperatorClient;
 import com.lumendome.node.ops.Supervisor;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

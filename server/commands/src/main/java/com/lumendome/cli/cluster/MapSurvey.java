@@ -1,10 +1,10 @@
 package com.lumendome.cli.cluster;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.ops.NodePoll;
+import com.lumendome.transport.client.NodePoll;
+import com.lumendome.transport.client.OperatorClient;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

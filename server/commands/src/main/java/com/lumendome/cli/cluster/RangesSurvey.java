@@ -1,9 +1,9 @@
 package com.lumendome.cli.cluster;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.host.Causes;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.fleet.AddressRanges;
+import com.lumendome.routing.AddressRanges;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,8 +2,8 @@ package com.lumendome.cli.cluster;
 
 import static java.util.stream.Collectors.joining;
 
+import com.lumendome.host.Json;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.http.Json;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,6 +1,6 @@
 package com.lumendome.cli.common;
 
-import com.lumendome.node.tickets.AccessClient.Delivery;
+import com.lumendome.tickets.AccessClient.Delivery;
 import java.io.PrintWriter;
 import java.time.Duration;
 import picocli.CommandLine;

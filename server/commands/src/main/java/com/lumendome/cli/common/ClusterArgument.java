@@ -1,12 +1,12 @@
 package com.lumendome.cli.common;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.LastGoodCopy;
+import com.lumendome.config.MapBasis;
+import com.lumendome.host.Causes;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
-import com.lumendome.node.Causes;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LastGoodCopy;
-import com.lumendome.node.config.MapBasis;
-import com.lumendome.node.map.KnownMap;
+import com.lumendome.state.map.KnownMap;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;

@@ -2,9 +2,9 @@ package com.lumendome.cli.nodes;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
-import com.lumendome.node.Background;
-import com.lumendome.node.LogQueue;
-import com.lumendome.node.config.Address;
+import com.lumendome.config.Address;
+import com.lumendome.host.Background;
+import com.lumendome.host.LogQueue;
 import com.lumendome.web.Dashboard;
 import java.io.IOException;
 import java.nio.file.Path;

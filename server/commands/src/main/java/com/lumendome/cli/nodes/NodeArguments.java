@@ -2,12 +2,12 @@ package com.lumendome.cli.nodes;
 
 import com.lumendome.cli.cluster.RestartCommand;
 import com.lumendome.cli.common.ClusterArgument;
-import com.lumendome.node.Background;
-import com.lumendome.node.LogQueue;
+import com.lumendome.config.Role;
+import com.lumendome.host.Background;
+import com.lumendome.host.LogQueue;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.map.MapClient;
+import com.lumendome.state.map.MapClient;
 import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine.Mixin;

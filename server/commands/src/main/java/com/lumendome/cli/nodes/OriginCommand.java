@@ -1,10 +1,10 @@
 package com.lumendome.cli.nodes;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.config.Role;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
 import com.lumendome.origin.OriginServer;
-import com.lumendome.store.S3Storage;
+import com.lumendome.s3.S3Storage;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

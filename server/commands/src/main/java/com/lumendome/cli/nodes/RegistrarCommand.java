@@ -1,8 +1,8 @@
 package com.lumendome.cli.nodes;
 
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.config.Role;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
 import com.lumendome.seats.RegistrarServer;
 import java.io.IOException;
 import java.util.concurrent.Callable;

@@ -1,8 +1,8 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.node.ops.NodePoll;
-import com.lumendome.origin.LocalLeftovers;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.publishing.LocalLeftovers;
+import com.lumendome.transport.client.NodePoll;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

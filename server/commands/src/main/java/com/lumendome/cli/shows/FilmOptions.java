@@ -2,11 +2,11 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.packager.EyeLayout;
-import com.lumendome.packager.FilmLayout;
 import com.lumendome.packager.FilmPart;
-import com.lumendome.packager.SoundLayout;
-import com.lumendome.packager.SphereCover;
+import com.lumendome.packager.source.EyeLayout;
+import com.lumendome.packager.source.FilmLayout;
+import com.lumendome.packager.source.SoundLayout;
+import com.lumendome.packager.source.SphereCover;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;

@@ -1,13 +1,13 @@
 package com.lumendome.cli.shows;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.catalogue.CatalogueChange.Copy;
-import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.origin.FolderStorage;
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.Publisher;
-import com.lumendome.origin.ShowStorage;
-import com.lumendome.origin.StoredCopy;
+import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.ShowStorage;
+import com.lumendome.origin.storage.StoredCopy;
+import com.lumendome.state.catalogue.CatalogueChange.Copy;
+import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

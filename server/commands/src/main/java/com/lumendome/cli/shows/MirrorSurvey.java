@@ -1,10 +1,10 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.edge.server.shows.MirroredShow;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.ops.NodePoll;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.edge.server.warming.MirroredShow;
+import com.lumendome.transport.client.NodePoll;
+import com.lumendome.transport.client.OperatorClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;

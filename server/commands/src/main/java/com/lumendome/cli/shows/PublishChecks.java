@@ -1,11 +1,11 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.catalogue.CatalogueClient;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.LogUnavailableException;
-import com.lumendome.node.files.AtomicFiles;
+import com.lumendome.state.catalogue.CatalogueClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

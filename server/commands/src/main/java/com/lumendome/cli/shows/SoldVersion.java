@@ -1,9 +1,9 @@
 package com.lumendome.cli.shows;
 
 import com.lumendome.media.Excerpt;
-import com.lumendome.node.catalogue.FilmCoding;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.origin.FolderStorage.Show;
+import com.lumendome.origin.storage.FolderStorage.Show;
+import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.tickets.AccessClient;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.node.catalogue.CatalogueChange;
-import com.lumendome.node.catalogue.CatalogueChange.Remnant;
-import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.origin.UnfinishedShow;
+import com.lumendome.origin.storage.UnfinishedShow;
+import com.lumendome.state.catalogue.CatalogueChange;
+import com.lumendome.state.catalogue.CatalogueChange.Remnant;
+import com.lumendome.state.catalogue.ShowEntry;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;

@@ -1,15 +1,15 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.node.catalogue.CatalogueClient;
-import com.lumendome.node.catalogue.ShowCatalogue;
-import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.origin.FolderStorage;
-import com.lumendome.origin.FolderStorage.Show;
 import com.lumendome.origin.OriginClient;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.FolderStorage.Show;
+import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.tickets.AccessClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.lumendome.cli.traces;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
-import com.lumendome.node.config.ClusterFile;
+import com.lumendome.config.ClusterFile;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;

@@ -2,8 +2,8 @@ package com.lumendome.cli.traces;
 
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.nodes.NodeArguments;
+import com.lumendome.config.Role;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
 import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package com.lumendome.cli.upgrade;
 
+import com.lumendome.control.ControlView;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.control.ControlView;
-import com.lumendome.node.map.MapClient;
-import com.lumendome.node.map.MapState;
-import com.lumendome.node.ops.NodePoll;
+import com.lumendome.state.map.MapClient;
+import com.lumendome.state.map.MapState;
+import com.lumendome.transport.client.NodePoll;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

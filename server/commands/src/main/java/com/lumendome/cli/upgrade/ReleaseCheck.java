@@ -2,7 +2,7 @@ package com.lumendome.cli.upgrade;
 
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.ops.NodePoll;
+import com.lumendome.transport.client.NodePoll;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.lumendome.cli.upgrade;
 
 import com.lumendome.origin.OriginClient;
-import com.lumendome.origin.UnfinishedShow;
+import com.lumendome.origin.storage.UnfinishedShow;
 
 /**
  * Origins of the last release put any copy on sale by themselves. This names those that need a

@@ -2,10 +2,10 @@ package com.lumendome.cli.upgrade;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.control.client.ControlClient;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashSet;

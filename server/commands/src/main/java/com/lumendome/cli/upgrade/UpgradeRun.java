@@ -1,10 +1,10 @@
 package com.lumendome.cli.upgrade;
 
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.control.FormatGate;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

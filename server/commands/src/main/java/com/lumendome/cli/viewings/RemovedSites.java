@@ -1,16 +1,16 @@
 package com.lumendome.cli.viewings;
 
 import com.lumendome.cli.common.AccessReport;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.host.Causes;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.control.ControlClient;
-import com.lumendome.node.http.OperatorClient;
-import com.lumendome.node.map.KnownMap;
-import com.lumendome.node.tickets.AccessChange;
-import com.lumendome.node.tickets.AccessClient;
-import com.lumendome.node.tickets.SiteDisks;
+import com.lumendome.state.access.AccessChange;
+import com.lumendome.state.map.KnownMap;
+import com.lumendome.tickets.AccessClient;
+import com.lumendome.tickets.SiteDisks;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;

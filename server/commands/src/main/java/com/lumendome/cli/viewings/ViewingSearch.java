@@ -1,10 +1,10 @@
 package com.lumendome.cli.viewings;
 
-import com.lumendome.edge.viewings.FoundViewings;
-import com.lumendome.edge.viewings.ViewingRecord;
-import com.lumendome.node.catalogue.CatalogueClient;
-import com.lumendome.node.catalogue.ShowEntry;
-import com.lumendome.node.control.LogUnavailableException;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.edge.viewings.archive.FoundViewings;
+import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.state.catalogue.ShowEntry;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;

@@ -7,9 +7,9 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
-import com.lumendome.edge.viewings.Ending;
-import com.lumendome.edge.viewings.RecordedStall;
-import com.lumendome.edge.viewings.ViewingRecord;
+import com.lumendome.edge.viewings.archive.Ending;
+import com.lumendome.edge.viewings.archive.RecordedStall;
+import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.node.ops.Table;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server;
 
-import com.lumendome.node.Background;
+import com.lumendome.host.Background;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryType;

@@ -1,23 +1,23 @@
 package com.lumendome.edge.server;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
+import com.lumendome.keys.Ticket;
 import com.lumendome.node.Node;
 import com.lumendome.node.door.FrontDoor;
-import com.lumendome.node.fleet.ViewerPlace;
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.showings.Showing;
-import com.lumendome.node.tickets.AccessRoutes;
-import com.lumendome.node.tickets.AccessState;
-import com.lumendome.node.tickets.Denial;
-import com.lumendome.node.tickets.NodeAccess;
-import com.lumendome.node.tickets.TicketJudge;
-import com.lumendome.node.tickets.TicketJudge.Admitted;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.routing.ViewerPlace;
+import com.lumendome.state.access.AccessState;
+import com.lumendome.state.catalogue.Showing;
+import com.lumendome.tickets.AccessRoutes;
+import com.lumendome.tickets.Denial;
+import com.lumendome.tickets.NodeAccess;
+import com.lumendome.tickets.TicketJudge;
+import com.lumendome.tickets.TicketJudge.Admitted;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.LinkedHashMap;

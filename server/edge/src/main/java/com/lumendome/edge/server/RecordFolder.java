@@ -1,8 +1,8 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.config.SiteSpec;
 import com.lumendome.edge.server.tick.SiteRecordWriter;
-import com.lumendome.node.MachineLoop;
-import com.lumendome.node.config.SiteSpec;
+import com.lumendome.transport.MachineLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;

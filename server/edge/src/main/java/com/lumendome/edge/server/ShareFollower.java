@@ -1,12 +1,12 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.MapEdition;
+import com.lumendome.control.ControlLog;
 import com.lumendome.edge.server.upgrade.KeepersFloor;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.control.ControlLog;
-import com.lumendome.node.map.MapState;
+import com.lumendome.state.map.MapState;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;

@@ -4,8 +4,8 @@ import com.lumendome.edge.cache.machine.SiteCache;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.machine.PeerMachine;
-import com.lumendome.node.fleet.FleetGossip;
-import com.lumendome.node.fleet.HeldShows;
+import com.lumendome.routing.FleetGossip;
+import com.lumendome.routing.HeldShows;
 import java.util.function.IntSupplier;
 
 /**

@@ -1,13 +1,13 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.EdgeMemory;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.SiteConfig;
-import com.lumendome.node.EdgeMemory;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.routing.FleetMap;
 import com.lumendome.seats.SeatMap;
 import java.security.SecureRandom;
 import java.util.LinkedHashMap;

@@ -1,11 +1,11 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
-import com.lumendome.node.config.SteeringMode;
-import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.fleet.Refuge;
+import com.lumendome.routing.FleetMap;
+import com.lumendome.routing.Refuge;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

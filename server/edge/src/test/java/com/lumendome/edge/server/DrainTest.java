@@ -3,11 +3,11 @@ package com.lumendome.edge.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Role;
+import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.LocalCluster;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -1,24 +1,30 @@
 package com.lumendome.node.control;
 
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
+import com.lumendome.control.ControlLog;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.LostChanges;
+import com.lumendome.control.client.LocalFolders;
+import com.lumendome.control.client.ThreadHost;
+import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.LogFile;
+import com.lumendome.control.replica.LogFollower;
+import com.lumendome.control.replica.LogMember;
+import com.lumendome.control.replica.LogReplica;
+import com.lumendome.control.wire.LogCall;
+import com.lumendome.host.Causes;
+import com.lumendome.host.Json;
+import com.lumendome.keys.FirstRegistrars;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.control.history.ControlState;
-import com.lumendome.node.control.history.LogFile;
-import com.lumendome.node.control.replica.LogFollower;
-import com.lumendome.node.control.replica.LogMember;
-import com.lumendome.node.control.replica.LogReplica;
-import com.lumendome.node.control.wire.LogCall;
-import com.lumendome.node.http.HttpError;
-import com.lumendome.node.http.Json;
-import com.lumendome.node.http.Request;
-import com.lumendome.node.http.Response;
-import com.lumendome.node.keys.FirstRegistrars;
-import com.lumendome.node.map.MapFeed;
-import com.lumendome.node.map.MapFounder;
-import com.lumendome.node.map.MapState;
+import com.lumendome.state.ControlParts;
+import com.lumendome.state.map.MapState;
+import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.Request;
+import com.lumendome.transport.http.Response;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,7 +142,7 @@ public final class ControlServer extends ThreadHost {
   }
 
   @Override
-  CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
+  public CompletableFuture<byte[]> post(String to, String path, byte[] body, int timeoutMs) {
     return node.client().post(to, path, body, timeoutMs);
   }
 

@@ -1,11 +1,11 @@
 package com.lumendome.node.control;
 
-import com.lumendome.node.Background;
-import com.lumendome.node.FailingParts;
+import com.lumendome.config.Role;
+import com.lumendome.control.replica.LogHealth;
+import com.lumendome.host.Background;
+import com.lumendome.host.files.DiskProbe;
 import com.lumendome.node.Node;
-import com.lumendome.node.config.Role;
-import com.lumendome.node.control.replica.LogHealth;
-import com.lumendome.node.files.DiskProbe;
+import com.lumendome.transport.FailingParts;
 import io.micrometer.core.instrument.Gauge;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;

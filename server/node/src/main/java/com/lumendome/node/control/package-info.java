@@ -1,4 +1,4 @@
-/** The control log: one replicated order for revocations and the catalogue. */
+/** Hosts the control log in a node, and keeps the node on its map. */
 @NullMarked
 package com.lumendome.node.control;
 

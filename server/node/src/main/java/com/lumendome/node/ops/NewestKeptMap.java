@@ -1,6 +1,6 @@
 package com.lumendome.node.ops;
 
-import com.lumendome.node.config.MapEdition;
+import com.lumendome.config.MapEdition;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;

@@ -1,15 +1,15 @@
 package com.lumendome.node.ops;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.KeptMap;
+import com.lumendome.config.MapEdition;
+import com.lumendome.config.Member;
+import com.lumendome.host.Causes;
+import com.lumendome.keys.Keys;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.Causes;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.NodeStatus;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.KeptMap;
-import com.lumendome.node.config.MapEdition;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.node.map.MapClient;
+import com.lumendome.state.map.MapClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

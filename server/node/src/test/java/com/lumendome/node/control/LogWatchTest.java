@@ -4,11 +4,11 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.replica.LogHealth;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.TestCluster;
-import com.lumendome.node.control.replica.LogHealth;
-import com.lumendome.node.http.OperatorClient;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

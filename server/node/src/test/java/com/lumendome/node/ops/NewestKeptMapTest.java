@@ -2,7 +2,7 @@ package com.lumendome.node.ops;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.MapEdition;
+import com.lumendome.config.MapEdition;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 

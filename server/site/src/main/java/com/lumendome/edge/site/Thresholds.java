@@ -1,9 +1,9 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.config.SiteSpec;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.Bitrates;
-import com.lumendome.node.config.SiteSpec;
 
 /**
  * How far one machine fills: with newcomers, with viewers who have lost their site, and with those

@@ -1,6 +1,6 @@
 package com.lumendome.edge.steering;
 
-import com.lumendome.node.fleet.Router;
+import com.lumendome.routing.Router;
 import java.util.ArrayList;
 import java.util.List;
 

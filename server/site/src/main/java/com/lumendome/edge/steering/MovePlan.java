@@ -1,11 +1,11 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.MoveHistories.History;
 import com.lumendome.edge.steering.Route.Choice;
 import com.lumendome.edge.steering.SteeringMessage.Details;
 import com.lumendome.edge.steering.SteeringMessage.Terms;
-import com.lumendome.node.config.SteeringMode;
-import com.lumendome.node.fleet.Router;
+import com.lumendome.routing.Router;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,5 +1,6 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.MoveHistories.History;
 import com.lumendome.edge.steering.Route.Choice;
 import com.lumendome.edge.steering.SteeringMessage.Acceptance;
@@ -8,7 +9,6 @@ import com.lumendome.edge.steering.SteeringMessage.Inquiry;
 import com.lumendome.edge.steering.SteeringMessage.Past;
 import com.lumendome.edge.steering.SteeringMessage.Proposal;
 import com.lumendome.edge.steering.SteeringMessage.Quote;
-import com.lumendome.node.config.SteeringMode;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;

@@ -1,5 +1,6 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.SteeringMessage.Acceptance;
 import com.lumendome.edge.steering.SteeringMessage.Inquiry;
 import com.lumendome.edge.steering.SteeringMessage.Proposal;
@@ -8,7 +9,6 @@ import com.lumendome.edge.steering.SteeringStatus.Dealings;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

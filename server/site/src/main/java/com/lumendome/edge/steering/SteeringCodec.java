@@ -2,6 +2,7 @@ package com.lumendome.edge.steering;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.LinkPrice.Line;
 import com.lumendome.edge.steering.MoveHistories.History;
 import com.lumendome.edge.steering.SteeringMessage.Acceptance;
@@ -14,7 +15,6 @@ import com.lumendome.edge.steering.SteeringMessage.Quote;
 import com.lumendome.edge.steering.SteeringMessage.Terms;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
-import com.lumendome.node.config.SteeringMode;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.steering;
 
-import com.lumendome.node.config.SteeringMode;
+import com.lumendome.config.SteeringMode;
 import java.util.Map;
 import java.util.OptionalInt;
 

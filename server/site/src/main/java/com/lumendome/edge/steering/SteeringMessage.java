@@ -1,8 +1,8 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.MoveHistories.History;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

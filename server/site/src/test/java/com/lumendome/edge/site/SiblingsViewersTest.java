@@ -6,6 +6,7 @@ import static com.lumendome.protocol.Hello.Need.NEWCOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.neighbors.SiblingLoads;
@@ -17,7 +18,6 @@ import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.media.Bitrates;
-import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.Neighbors;

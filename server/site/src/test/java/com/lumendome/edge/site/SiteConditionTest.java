@@ -3,13 +3,13 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
-import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.Hello.Need;
 import java.util.Map;
 import java.util.OptionalInt;

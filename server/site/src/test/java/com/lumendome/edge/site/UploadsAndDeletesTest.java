@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.ErasureChange.EraseShow;
-import com.lumendome.node.erasures.Erasures;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.Erasures;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;

@@ -3,10 +3,10 @@ package com.lumendome.edge.site;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.Inquiries;
 import com.lumendome.edge.steering.Reach;
 import com.lumendome.edge.steering.SteeringConfig;
-import com.lumendome.node.config.SteeringMode;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import java.util.Map;
 import java.util.OptionalInt;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 
 /** A neighbor's question and its answer, for tests of a whole site. */

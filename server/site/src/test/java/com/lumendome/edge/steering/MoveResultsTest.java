@@ -2,9 +2,9 @@ package com.lumendome.edge.steering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.Region.Place;
 import com.lumendome.edge.steering.Region.Viewer;
-import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;

@@ -1,8 +1,8 @@
 package com.lumendome.edge.steering;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
-import com.lumendome.node.config.SteeringMode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -2,7 +2,7 @@ package com.lumendome.edge.steering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.config.SteeringMode;
+import com.lumendome.config.SteeringMode;
 import java.util.List;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.Test;

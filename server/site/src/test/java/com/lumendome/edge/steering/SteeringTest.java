@@ -2,10 +2,10 @@ package com.lumendome.edge.steering;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.config.SteeringMode;
 import com.lumendome.edge.steering.Region.Place;
 import com.lumendome.edge.steering.Region.Viewer;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.SteeringMode;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Random;

@@ -1,6 +1,6 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.node.erasures.Ban;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.List;

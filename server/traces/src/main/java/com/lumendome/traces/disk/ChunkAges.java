@@ -1,6 +1,6 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.node.http.Json;
+import com.lumendome.host.Json;
 import com.lumendome.traces.MeasuredTime;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.traces.wire.ExpiryVote;

@@ -1,7 +1,7 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.node.files.RestartWitness;
-import com.lumendome.node.files.RestartWitness.Mark;
+import com.lumendome.host.files.RestartWitness;
+import com.lumendome.host.files.RestartWitness.Mark;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;

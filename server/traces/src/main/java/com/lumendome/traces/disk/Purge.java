@@ -2,8 +2,8 @@ package com.lumendome.traces.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import com.lumendome.host.Causes;
 import com.lumendome.media.Digest;
-import com.lumendome.node.Causes;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;

@@ -1,7 +1,7 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.files.Folders;
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.host.files.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

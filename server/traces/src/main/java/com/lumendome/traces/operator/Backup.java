@@ -2,13 +2,13 @@ package com.lumendome.traces.operator;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.host.Json;
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.ErasureSummary;
-import com.lumendome.node.erasures.ShowEras;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.files.Folders;
-import com.lumendome.node.http.Json;
+import com.lumendome.state.erasures.ErasureSummary;
+import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.upgrade.OldDeletes;
 import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;

@@ -1,6 +1,6 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.node.erasures.Ban;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.upgrade.OldDeletes;
 import com.lumendome.traces.wire.BanNote;

@@ -1,8 +1,8 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.host.Causes;
+import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.Digest;
-import com.lumendome.node.Causes;
-import com.lumendome.node.files.AtomicFiles;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;

@@ -7,10 +7,10 @@ import static java.nio.file.attribute.PosixFilePermissions.asFileAttribute;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.files.Folders;
 import com.lumendome.traces.wire.Entry.Chunk;
 import java.io.BufferedOutputStream;
 import java.io.IOException;

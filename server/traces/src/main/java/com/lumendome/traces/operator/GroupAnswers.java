@@ -1,6 +1,6 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.node.http.HttpError;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.erasures.Ban;
-import com.lumendome.node.erasures.ErasureChange.BanViewers;
-import com.lumendome.node.erasures.ErasureChange.RememberErased;
-import com.lumendome.node.erasures.ErasureChange.RestoreEras;
-import com.lumendome.node.erasures.ErasureSummary;
-import com.lumendome.node.erasures.ShowEras;
+import com.lumendome.state.erasures.Ban;
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.RememberErased;
+import com.lumendome.state.erasures.ErasureChange.RestoreEras;
+import com.lumendome.state.erasures.ErasureSummary;
+import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.server.TraceServer;

@@ -1,13 +1,13 @@
 package com.lumendome.traces.server;
 
+import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
-import com.lumendome.node.http.Access;
-import com.lumendome.node.http.Json;
-import com.lumendome.node.http.Response;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.ChunkAges.Marks;
 import com.lumendome.traces.store.TraceStore;
+import com.lumendome.transport.http.Access;
+import com.lumendome.transport.http.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

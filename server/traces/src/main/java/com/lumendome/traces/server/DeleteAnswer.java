@@ -1,6 +1,6 @@
 package com.lumendome.traces.server;
 
-import com.lumendome.node.http.Json;
+import com.lumendome.host.Json;
 import java.util.List;
 
 /**

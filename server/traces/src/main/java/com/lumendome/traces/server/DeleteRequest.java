@@ -3,10 +3,10 @@ package com.lumendome.traces.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.text.Normalizer.normalize;
 
+import com.lumendome.keys.Ticket;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.Ban;
-import com.lumendome.node.keys.Ticket;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.text.Normalizer.Form;

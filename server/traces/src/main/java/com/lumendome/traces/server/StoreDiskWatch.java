@@ -1,7 +1,7 @@
 package com.lumendome.traces.server;
 
-import com.lumendome.node.FailingParts;
-import com.lumendome.node.files.DiskProbe;
+import com.lumendome.host.files.DiskProbe;
+import com.lumendome.transport.FailingParts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;

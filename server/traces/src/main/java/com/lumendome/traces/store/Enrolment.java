@@ -1,7 +1,7 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.host.files.RestartWitness.Mark;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.RestartWitness.Mark;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;

@@ -1,10 +1,10 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.ControlLog;
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.ControlLog;
-import com.lumendome.node.erasures.Ban;
-import com.lumendome.node.erasures.ErasureSummary;
-import com.lumendome.node.erasures.Erasures;
+import com.lumendome.state.erasures.Ban;
+import com.lumendome.state.erasures.ErasureSummary;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.BanNote;

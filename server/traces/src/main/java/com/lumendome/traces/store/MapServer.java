@@ -1,7 +1,7 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.machine.Peers;
-import com.lumendome.node.config.ClusterFile;
 import com.lumendome.traces.Freshness;
 import com.lumendome.traces.StoreChooser;
 import com.lumendome.traces.disk.Ledger;

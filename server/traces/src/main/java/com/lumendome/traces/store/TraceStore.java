@@ -1,10 +1,10 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.ControlLog;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.ControlLog;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;

@@ -1,6 +1,6 @@
 package com.lumendome.traces.upgrade;
 
-import com.lumendome.node.erasures.Erasures;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.wire.ShowDelete;
 import java.time.Instant;
 import java.util.List;

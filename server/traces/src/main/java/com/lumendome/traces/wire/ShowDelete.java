@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.Erasures;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import java.util.Optional;
 import java.util.regex.Matcher;

@@ -4,7 +4,7 @@ import static com.lumendome.testing.SmallFileSystem.remount;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.node.files.Folders;
+import com.lumendome.host.files.Folders;
 import com.lumendome.testing.SmallFileSystem;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.ShowDelete;

@@ -3,8 +3,8 @@ package com.lumendome.traces.disk;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.Folders;
 import com.lumendome.traces.Chunks;
 import java.io.IOException;
 import java.io.UncheckedIOException;

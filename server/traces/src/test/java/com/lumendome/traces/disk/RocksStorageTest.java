@@ -5,8 +5,8 @@ import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.files.Folders;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;

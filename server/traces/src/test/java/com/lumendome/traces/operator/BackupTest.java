@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.Erasures;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.disk.Ledger;

@@ -2,7 +2,7 @@ package com.lumendome.traces.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.http.HttpError;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

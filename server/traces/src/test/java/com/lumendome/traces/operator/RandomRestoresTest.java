@@ -3,12 +3,12 @@ package com.lumendome.traces.operator;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.ErasureChange.EraseShow;
-import com.lumendome.node.erasures.ErasureChange.RememberErased;
-import com.lumendome.node.erasures.ErasureChange.RestoreEras;
-import com.lumendome.node.erasures.Erasures;
-import com.lumendome.node.erasures.ShowEras;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.RememberErased;
+import com.lumendome.state.erasures.ErasureChange.RestoreEras;
+import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.operator.Restore.Verdict;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -7,7 +7,7 @@ import static com.lumendome.traces.operator.Restore.Verdict.DOUBTFUL;
 import static com.lumendome.traces.operator.Restore.Verdict.RESTORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.node.erasures.ShowEras;
+import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.operator.Restore.Verdict;
 import com.lumendome.traces.upgrade.OldDeletes;
 import com.lumendome.traces.wire.BanNote;

@@ -3,10 +3,10 @@ package com.lumendome.traces.server;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.config.Address;
+import com.lumendome.config.Member;
+import com.lumendome.config.Role;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.Member;
-import com.lumendome.node.config.Role;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

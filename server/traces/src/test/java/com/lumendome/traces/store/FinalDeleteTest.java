@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.lumendome.media.Digest;
-import com.lumendome.node.erasures.Ban;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.MemoryStorage;

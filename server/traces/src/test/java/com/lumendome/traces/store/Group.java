@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.MemoryLog;
-import com.lumendome.node.erasures.ErasureChange;
-import com.lumendome.node.erasures.ErasureChange.BanViewers;
-import com.lumendome.node.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.ErasureChange;
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;

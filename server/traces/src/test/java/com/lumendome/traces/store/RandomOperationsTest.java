@@ -1,6 +1,6 @@
 package com.lumendome.traces.store;
 
-import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
+import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.Chunks.SHOW;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;

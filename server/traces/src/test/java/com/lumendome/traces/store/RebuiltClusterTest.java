@@ -1,14 +1,14 @@
 package com.lumendome.traces.store;
 
-import static com.lumendome.node.erasures.Erasures.FIRST_GENERATION;
+import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.FormatGate;
 import com.lumendome.media.Digest;
-import com.lumendome.node.control.FormatGate;
-import com.lumendome.node.erasures.ErasureChange.TakeOverStores;
+import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;

@@ -2,9 +2,9 @@ package com.lumendome.lab.run.bucket;
 
 import com.lumendome.lab.run.os.SymbolicLinks;
 import com.lumendome.media.Manifest;
-import com.lumendome.origin.EachSegment;
-import com.lumendome.origin.ShowFolder;
-import com.lumendome.store.S3Storage;
+import com.lumendome.origin.storage.EachSegment;
+import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.s3.S3Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;

@@ -2,11 +2,11 @@ package com.lumendome.lab.run.bucket;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.StoreSpec.Bucket;
-import com.lumendome.node.files.AtomicFiles;
-import com.lumendome.node.keys.Keys;
-import com.lumendome.store.S3Clients;
+import com.lumendome.config.Address;
+import com.lumendome.config.StoreSpec.Bucket;
+import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.keys.Keys;
+import com.lumendome.s3.S3Clients;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;

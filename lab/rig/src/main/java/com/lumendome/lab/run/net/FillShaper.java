@@ -1,6 +1,6 @@
 package com.lumendome.lab.run.net;
 
-import com.lumendome.node.config.Address;
+import com.lumendome.config.Address;
 import java.util.List;
 import java.util.stream.Collectors;
 

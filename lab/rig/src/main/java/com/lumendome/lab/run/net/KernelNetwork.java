@@ -1,8 +1,8 @@
 package com.lumendome.lab.run.net;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
-import com.lumendome.node.config.Address;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;

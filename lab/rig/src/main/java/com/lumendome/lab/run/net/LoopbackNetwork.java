@@ -1,9 +1,9 @@
 package com.lumendome.lab.run.net;
 
+import com.lumendome.config.Address;
+import com.lumendome.config.SiteMachines;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.scenario.Fault;
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.SiteMachines;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.EpollIoHandler;

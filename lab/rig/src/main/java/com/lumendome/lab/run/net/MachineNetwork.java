@@ -1,9 +1,9 @@
 package com.lumendome.lab.run.net;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.os.Children;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.Address;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.NetworkInterface;

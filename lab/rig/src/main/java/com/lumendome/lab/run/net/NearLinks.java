@@ -1,7 +1,7 @@
 package com.lumendome.lab.run.net;
 
+import com.lumendome.config.SiteMachines;
 import com.lumendome.lab.run.os.Tool;
-import com.lumendome.node.config.SiteMachines;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

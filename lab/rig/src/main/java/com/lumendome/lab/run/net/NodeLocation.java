@@ -1,6 +1,6 @@
 package com.lumendome.lab.run.net;
 
-import com.lumendome.node.config.Address;
+import com.lumendome.config.Address;
 
 /**
  * Where one node is. Only a site uses the last two.

@@ -3,8 +3,8 @@ package com.lumendome.lab.run.net;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.config.Address;
 import com.lumendome.lab.run.os.Tool;
-import com.lumendome.node.config.Address;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

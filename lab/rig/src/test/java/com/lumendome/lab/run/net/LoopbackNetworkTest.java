@@ -2,8 +2,8 @@ package com.lumendome.lab.run.net;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.node.config.Address;
-import com.lumendome.node.config.SiteMachines;
+import com.lumendome.config.Address;
+import com.lumendome.config.SiteMachines;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;

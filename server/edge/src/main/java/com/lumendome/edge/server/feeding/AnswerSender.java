@@ -9,7 +9,7 @@ import com.lumendome.edge.server.feeding.FeedingMessage.Item;
 import com.lumendome.edge.server.feeding.FeedingMessage.Pending;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Payload;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;

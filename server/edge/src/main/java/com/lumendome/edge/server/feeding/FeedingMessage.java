@@ -6,7 +6,7 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.node.fill.Urgency;
+import com.lumendome.transport.pacing.Urgency;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;

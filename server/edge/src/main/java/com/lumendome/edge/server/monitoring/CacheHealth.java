@@ -1,7 +1,7 @@
 package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.cache.machine.port.HealthPort;
-import com.lumendome.node.FailingParts;
+import com.lumendome.transport.FailingParts;
 
 /** Passes the cache's failing sources and disk to the node's readiness, status, metrics and log. */
 public record CacheHealth(FailingParts parts) implements HealthPort {

@@ -1,7 +1,7 @@
 package com.lumendome.edge.server.monitoring;
 
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
-import com.lumendome.node.Background;
+import com.lumendome.host.Background;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;

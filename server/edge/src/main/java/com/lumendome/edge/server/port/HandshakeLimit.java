@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
-import com.lumendome.node.http.RequestHeads;
-import com.lumendome.node.net.ConnectionBudget;
-import com.lumendome.node.net.PortBounds;
+import com.lumendome.transport.http.RequestHeads;
+import com.lumendome.transport.peers.ConnectionBudget;
+import com.lumendome.transport.peers.PortBounds;
 import io.netty.channel.Channel;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.port;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;

@@ -1,10 +1,10 @@
 package com.lumendome.edge.server.port;
 
 import com.lumendome.media.Digest;
-import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
+import com.lumendome.routing.ViewerPlace;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +47,7 @@ public interface TicketCheck {
   }
 
   /**
-   * Throws {@link com.lumendome.node.tickets.Denial}.
+   * Throws {@link com.lumendome.tickets.Denial}.
    *
    * @param prefersTwin whether the viewer would rather have the ticket's show in AV1
    */

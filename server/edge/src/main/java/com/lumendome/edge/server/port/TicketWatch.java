@@ -1,13 +1,13 @@
 package com.lumendome.edge.server.port;
 
-import com.lumendome.node.keys.Ticket;
-import com.lumendome.node.showings.Showing;
-import com.lumendome.node.tickets.Denial;
-import com.lumendome.node.tickets.TicketJudge;
-import com.lumendome.node.tickets.TicketJudge.Admitted;
+import com.lumendome.keys.Ticket;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.state.catalogue.Showing;
+import com.lumendome.tickets.Denial;
+import com.lumendome.tickets.TicketJudge;
+import com.lumendome.tickets.TicketJudge.Admitted;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

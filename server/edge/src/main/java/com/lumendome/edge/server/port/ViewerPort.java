@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.site.load.PortRule;
-import com.lumendome.node.http.RequestHeads;
-import com.lumendome.node.net.KernelClock;
+import com.lumendome.host.KernelClock;
+import com.lumendome.transport.http.RequestHeads;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -1,9 +1,10 @@
 package com.lumendome.edge.server.rehearsal;
 
 import static com.lumendome.edge.server.rehearsal.RehearsalShow.BYTE_SCALE;
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.auction.Allocator;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.HealthPort;
@@ -27,11 +28,10 @@ import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.viewings.Viewings;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
-import com.lumendome.node.MachineLoop;
-import com.lumendome.node.config.SiteSpec;
-import com.lumendome.node.fleet.ViewerPlace;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.ViewerCodec;
+import com.lumendome.routing.ViewerPlace;
+import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;

@@ -1,17 +1,17 @@
 package com.lumendome.edge.server.rehearsal;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.machine.Peers;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
-import com.lumendome.node.MachineLoop;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.SeatMap;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
+import com.lumendome.transport.MachineLoop;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.lumendome.auction.Allocator;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.site.Site;
 import com.lumendome.node.Node;
-import com.lumendome.node.tickets.TicketJudge;
+import com.lumendome.tickets.TicketJudge;
 import java.io.IOException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;

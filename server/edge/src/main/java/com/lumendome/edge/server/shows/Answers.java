@@ -2,7 +2,7 @@ package com.lumendome.edge.server.shows;
 
 import com.lumendome.edge.cache.Failures;
 import com.lumendome.edge.cache.Refusal;
-import com.lumendome.node.http.HttpError;
+import com.lumendome.transport.http.HttpError;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;

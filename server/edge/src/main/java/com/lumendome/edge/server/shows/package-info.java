@@ -1,4 +1,4 @@
-/** How whole shows reach and leave an edge's cache: sources, warming and unpublishing. */
+/** Where an edge's cache gets shows from, and how unpublished ones leave it. */
 @NullMarked
 package com.lumendome.edge.server.shows;
 

@@ -6,7 +6,7 @@ import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteStatus;
 import com.lumendome.edge.site.link.LinkStatus;
-import com.lumendome.edge.viewings.ExperienceTotals;
+import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.tick;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
@@ -10,10 +10,10 @@ import com.lumendome.edge.site.UploadCounts;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.media.Digest;
-import com.lumendome.node.MachineLoop;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;

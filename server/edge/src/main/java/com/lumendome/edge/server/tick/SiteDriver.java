@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.tick;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.port.SiteInbox;
@@ -9,9 +9,9 @@ import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.site.load.PortRule;
-import com.lumendome.edge.viewings.ExperienceTotals;
+import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.machine.PeerMachine;
-import com.lumendome.node.MachineLoop;
+import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.function.Consumer;
 import java.util.function.Function;

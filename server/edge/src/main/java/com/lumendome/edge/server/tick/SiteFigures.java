@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.tick;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.monitoring.Timings;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
@@ -8,7 +8,7 @@ import com.lumendome.edge.server.write.TcpControl;
 import com.lumendome.edge.site.SiteLog;
 import com.lumendome.edge.site.SiteStatus;
 import com.lumendome.edge.site.link.LinkStatus;
-import com.lumendome.edge.viewings.ExperienceTotals;
+import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import java.util.List;

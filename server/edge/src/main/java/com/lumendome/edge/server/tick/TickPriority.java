@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.tick;
 
-import com.lumendome.node.ThreadPriority;
+import com.lumendome.host.ThreadPriority;
 import java.util.function.IntConsumer;
 
 /**

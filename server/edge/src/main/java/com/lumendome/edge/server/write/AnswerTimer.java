@@ -1,9 +1,9 @@
 package com.lumendome.edge.server.write;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.monitoring.Timings;
-import com.lumendome.node.net.KernelClock;
+import com.lumendome.host.KernelClock;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Beat;
 import io.netty.channel.Channel;

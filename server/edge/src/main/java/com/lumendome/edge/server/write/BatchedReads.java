@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.write;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.site.link.LinkBudget;
 import io.netty.channel.SelectStrategy;

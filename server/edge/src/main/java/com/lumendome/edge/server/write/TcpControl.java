@@ -3,7 +3,7 @@ package com.lumendome.edge.server.write;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lumendome.edge.site.link.TcpState;
-import com.lumendome.node.net.KernelClock;
+import com.lumendome.host.KernelClock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.Epoll;

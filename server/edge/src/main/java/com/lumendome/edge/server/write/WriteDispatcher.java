@@ -3,7 +3,7 @@ package com.lumendome.edge.server.write;
 import com.lumendome.edge.server.write.WriteQueue.Write;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.WirePlan;
-import com.lumendome.node.MachineLoop;
+import com.lumendome.transport.MachineLoop;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;

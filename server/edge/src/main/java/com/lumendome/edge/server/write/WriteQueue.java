@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.write;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.lumendome.edge.site.link.UnreadMedia;

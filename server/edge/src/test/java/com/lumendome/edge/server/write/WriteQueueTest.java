@@ -1,6 +1,6 @@
 package com.lumendome.edge.server.write;
 
-import static com.lumendome.node.MachineLoop.nowUs;
+import static com.lumendome.transport.MachineLoop.nowUs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.server.port.ViewerPort;

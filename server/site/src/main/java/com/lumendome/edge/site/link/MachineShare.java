@@ -1,9 +1,9 @@
 package com.lumendome.edge.site.link;
 
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SiteMachines;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.media.BadInputException;
-import com.lumendome.node.config.ClusterFile;
-import com.lumendome.node.config.SiteMachines;
-import com.lumendome.node.config.SiteSpec;
 
 /**
  * One machine's fixed part of its site. The parts add up to the site's link and capacity, so a

@@ -2,15 +2,15 @@ package com.lumendome.edge.site.neighbors;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.lumendome.node.fleet.FleetMap;
-import com.lumendome.node.fleet.Refuge;
-import com.lumendome.node.fleet.Shortlist;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Refuges;
+import com.lumendome.routing.FleetMap;
+import com.lumendome.routing.Refuge;
+import com.lumendome.routing.Shortlist;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache.machine.fetch;
 
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;

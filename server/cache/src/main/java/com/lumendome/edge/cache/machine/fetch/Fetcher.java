@@ -9,7 +9,7 @@ import com.lumendome.edge.cache.machine.port.CachePorts;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.media.Grid;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.LinkedHashMap;
 import java.util.List;

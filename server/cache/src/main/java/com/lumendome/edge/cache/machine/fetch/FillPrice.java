@@ -2,7 +2,7 @@ package com.lumendome.edge.cache.machine.fetch;
 
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.CacheTime;
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 
 /**
  * What a byte from a source costs, in the auction's unit: a fall in MSE times seconds in view. It

@@ -7,7 +7,7 @@ import com.lumendome.edge.cache.machine.source.Owners;
 import com.lumendome.edge.cache.machine.source.RefusalBackoff;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;

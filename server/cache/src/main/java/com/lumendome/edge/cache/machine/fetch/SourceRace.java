@@ -14,7 +14,7 @@ import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
 import com.lumendome.media.Grid;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

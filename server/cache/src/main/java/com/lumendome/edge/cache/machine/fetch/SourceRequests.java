@@ -12,7 +12,7 @@ import com.lumendome.edge.cache.machine.source.OwnerRank;
 import com.lumendome.edge.cache.machine.source.Remote;
 import com.lumendome.edge.cache.machine.source.Remotes;
 import com.lumendome.edge.cache.machine.source.SourceDelay;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import io.micrometer.core.instrument.Counter;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;

@@ -4,7 +4,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache.machine.port;
 
-import com.lumendome.node.config.SiteMachines;
-import com.lumendome.node.fleet.FleetMap;
+import com.lumendome.config.SiteMachines;
+import com.lumendome.routing.FleetMap;
 import java.util.List;
 import java.util.function.Function;
 

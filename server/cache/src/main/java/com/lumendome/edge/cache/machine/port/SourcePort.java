@@ -1,8 +1,8 @@
 package com.lumendome.edge.cache.machine.port;
 
 import com.lumendome.media.Payload;
-import com.lumendome.node.fill.SourceLoad;
-import com.lumendome.node.fill.Urgency;
+import com.lumendome.transport.pacing.SourceLoad;
+import com.lumendome.transport.pacing.Urgency;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -8,7 +8,7 @@ import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.media.Bitrates;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Payload;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -21,7 +21,7 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache.machine.source;
 
 import com.lumendome.edge.cache.machine.port.CacheTime;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 
 /**
  * How long base layers wait for each other at the stores and origins. While they do, a second

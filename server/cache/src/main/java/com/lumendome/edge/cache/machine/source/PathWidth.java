@@ -1,7 +1,7 @@
 package com.lumendome.edge.cache.machine.source;
 
 import static com.lumendome.edge.cache.machine.source.SourceDelay.QUEUE_MS;
-import static com.lumendome.node.fill.SourceLoad.SAMPLE_BYTES;
+import static com.lumendome.transport.pacing.SourceLoad.SAMPLE_BYTES;
 
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;

@@ -4,8 +4,8 @@ import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.CacheTime;
 import com.lumendome.edge.cache.machine.port.SourcePort;
 import com.lumendome.edge.cache.machine.port.Stripes;
-import com.lumendome.node.fill.SourceLoad;
-import com.lumendome.node.net.ClusterPort;
+import com.lumendome.transport.pacing.SourceLoad;
+import com.lumendome.transport.peers.ClusterPort;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 

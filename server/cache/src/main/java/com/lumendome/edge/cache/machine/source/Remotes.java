@@ -6,7 +6,7 @@ import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote.Kind;
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,6 +1,6 @@
 package com.lumendome.edge.cache.machine.source;
 
-import com.lumendome.node.fill.SourceLoad;
+import com.lumendome.transport.pacing.SourceLoad;
 
 /**
  * Tells the three reasons for a slow answer apart. Pings show the distance and any queue on the

@@ -6,7 +6,7 @@ import com.lumendome.edge.cache.TestShow;
 import com.lumendome.edge.cache.machine.port.Pieces;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.media.Digest;
-import com.lumendome.node.fill.FetchClass;
+import com.lumendome.transport.pacing.FetchClass;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,0 +1,196 @@
+package com.lumendome.player.buffer;
+
+import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
+import com.lumendome.player.Tile;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.ViewerMessage.HeldTiles;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The checked tiles from the playhead on, and when each can be displayed. */
+public final class TileBuffer {
+  /**
+   * What the player asks its site to keep filled. Nine outlast a fall of its link; the rest lets a
+   * site hold the base layer back while a herd needs the link.
+   */
+  public static final int SEGMENTS_AHEAD = Hello.MAX_BUFFER_SEGMENTS;
+
+  private static final int SLOTS = SEGMENTS_AHEAD + Hello.SPARE_SEGMENTS;
+
+  private final @Nullable Segment[] slots = new Segment[SLOTS];
+  private final ArrayDeque<Decoding> decoding = new ArrayDeque<>();
+  private int current;
+
+  // Asked for several times a frame, so they are kept here, and not looked up in the slots.
+  private int firstMissing;
+  private long currentReadyAtUs = Long.MAX_VALUE;
+
+  private int segments = Manifest.MAX_SEGMENTS;
+  private boolean knowsShow;
+
+  private record Decoding(Tile tile, long readyAtUs) {}
+
+  private static final class Segment {
+    final int number;
+    final List<Digest> seals;
+    final long readyAtUs;
+    final List<Tile> base;
+
+    /** Null stands for a base tile that no frame has needed yet. */
+    final @Nullable Tile[] best = new Tile[Grid.TILES];
+
+    final byte[] levels = new byte[Grid.TILES];
+
+    /** A copy of {@code best} for frames, made when one asks after a change. */
+    @Nullable List<Tile> shown;
+
+    Segment(List<Tile> base, List<Digest> seals, long readyAtUs) {
+      this.number = base.get(0).segment();
+      this.base = base;
+      this.seals = seals;
+      this.readyAtUs = readyAtUs;
+    }
+  }
+
+  public void showLasts(int count) {
+    segments = count;
+    knowsShow = true;
+  }
+
+  /** Whether a site has said how long the show is. */
+  public boolean knowsShow() {
+    return knowsShow;
+  }
+
+  public int segments() {
+    return segments;
+  }
+
+  /** Frees what the playhead has left behind, or has jumped far back from. */
+  public void moveTo(int segment) {
+    if (segment == current) {
+      return;
+    }
+    current = segment;
+    for (int slot = 0; slot < SLOTS; slot++) {
+      Segment held = slots[slot];
+      if (held != null && !inReach(held.number)) {
+        slots[slot] = null;
+      }
+    }
+    survey();
+  }
+
+  boolean wantsBase(int segment) {
+    return inReach(segment) && held(segment) == null;
+  }
+
+  public int firstMissingBase() {
+    return firstMissing;
+  }
+
+  void addBase(List<Tile> tiles, List<Digest> seals, long nowUs) {
+    Segment segment = new Segment(tiles, seals, nowUs + Grid.DECODE_US);
+    slots[segment.number % SLOTS] = segment;
+    survey();
+  }
+
+  /** What vouches for a level of a segment; null if that segment is not held. */
+  @Nullable Digest seal(int segment, int level) {
+    Segment held = held(segment);
+    return held == null ? null : held.seals.get(level);
+  }
+
+  void addSharp(Tile tile, long nowUs, long decodeUs) {
+    finishDecoding(nowUs);
+    decoding.add(new Decoding(tile, nowUs + decodeUs));
+  }
+
+  /** When the playhead's segment can be displayed; never, until its base layer is here. */
+  public long readyAtUs() {
+    return currentReadyAtUs;
+  }
+
+  /** The same for the segment after it. */
+  public long nextReadyAtUs() {
+    Segment next = held(current + 1);
+    return next == null ? Long.MAX_VALUE : next.readyAtUs;
+  }
+
+  /** The best tile for each position; null if the playhead's segment is not held. */
+  public @Nullable List<Tile> displayable(long nowUs) {
+    finishDecoding(nowUs);
+    Segment held = held(current);
+    if (held == null) {
+      return null;
+    }
+    if (held.shown == null) {
+      for (int position = 0; position < Grid.TILES; position++) {
+        if (held.best[position] == null) {
+          held.best[position] = held.base.get(position);
+        }
+      }
+      held.shown = List.of(held.best);
+    }
+    return held.shown;
+  }
+
+  /** The levels of {@link #displayable}, which nobody may keep or change. */
+  public byte @Nullable [] displayableLevels(long nowUs) {
+    finishDecoding(nowUs);
+    Segment held = held(current);
+    return held == null ? null : held.levels;
+  }
+
+  /** The levels in hand from the playhead's segment on, with those still being decoded. */
+  public HeldTiles heldTiles() {
+    byte[] levels = new byte[HeldTiles.SEGMENTS * Grid.TILES];
+    for (int ahead = 0; ahead < HeldTiles.SEGMENTS; ahead++) {
+      Segment held = held(current + ahead);
+      if (held != null) {
+        System.arraycopy(held.levels, 0, levels, ahead * Grid.TILES, Grid.TILES);
+      }
+    }
+    for (Decoding next : decoding) {
+      Tile tile = next.tile();
+      int at = (tile.segment() - current) * Grid.TILES + tile.position();
+      if (at >= 0 && at < levels.length) {
+        levels[at] = (byte) Math.max(levels[at], tile.level());
+      }
+    }
+    return new HeldTiles(Math.min(current, segments), levels);
+  }
+
+  private void survey() {
+    Segment playing = held(current);
+    currentReadyAtUs = playing == null ? Long.MAX_VALUE : playing.readyAtUs;
+    firstMissing = current;
+    while (held(firstMissing) != null) {
+      firstMissing++;
+    }
+  }
+
+  private void finishDecoding(long nowUs) {
+    while (!decoding.isEmpty() && decoding.getFirst().readyAtUs() <= nowUs) {
+      Tile tile = decoding.removeFirst().tile();
+      Segment held = held(tile.segment());
+      if (held != null && held.levels[tile.position()] < tile.level()) {
+        held.levels[tile.position()] = (byte) tile.level();
+        held.best[tile.position()] = tile;
+        held.shown = null;
+      }
+    }
+  }
+
+  private boolean inReach(int segment) {
+    return segment >= current && segment < current + SLOTS;
+  }
+
+  private @Nullable Segment held(int segment) {
+    Segment held = slots[segment % SLOTS];
+    return held != null && held.number == segment ? held : null;
+  }
+}

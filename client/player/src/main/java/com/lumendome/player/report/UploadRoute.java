@@ -1,0 +1,186 @@
+package com.lumendome.player.report;
+
+import com.lumendome.media.Digest;
+import com.lumendome.player.Dialer;
+import com.lumendome.player.connection.Connections;
+import com.lumendome.player.connection.SiteConnection;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.ViewerMessage;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the site through which the trace is saved. That is the playing one, until it says that it
+ * cannot save and goes on so for a while. Then the other sites get a turn, each on a standby, which
+ * takes no place and so disturbs nobody. A superseded player has only those. See
+ * journal/every-trace-saved.md.
+ */
+public final class UploadRoute {
+  /** A site tries each of three stores for a second. */
+  private static final long PATIENCE_US = 3_000_000;
+
+  /** Of those that the player has no connection to. */
+  private static final int MOST_DIALS = 4;
+
+  /**
+   * The least time between two rounds of dials, which doubles with each. If the stores are down,
+   * all players search at once.
+   */
+  private static final long FIRST_REST_US = 30_000_000;
+
+  private static final long PING_US = 2_000_000;
+
+  private final TraceUploader uploader;
+  private final Connections.Opener opener;
+  private final LongFunction<Stream<String>> sites;
+  private final ArrayDeque<String> untried = new ArrayDeque<>();
+
+  /** Null while it is the playing site's turn. */
+  private @Nullable String site;
+
+  /** Only to a site that the player has no other connection to. */
+  private Dialer.@Nullable Connection own;
+
+  private boolean ownIsReady;
+  private long pingAtUs;
+  private long leaveAtUs = Long.MAX_VALUE;
+  private long dialFromUs = Long.MIN_VALUE;
+  private long restUs = FIRST_REST_US;
+  private boolean deferred;
+  private boolean last;
+
+  /** Takes the sites that the player knows at a time, the best first. */
+  public UploadRoute(
+      TraceUploader uploader, Connections.Opener opener, LongFunction<Stream<String>> sites) {
+    this.uploader = uploader;
+    this.opener = opener;
+    this.sites = sites;
+  }
+
+  /** For a superseded player, whose connections are closed. Each site gets one more turn. */
+  public void lastRound(long nowUs) {
+    last = true;
+    sites.apply(nowUs).distinct().limit(MOST_DIALS).forEach(untried::add);
+    tick(null, List.of(), nowUs);
+  }
+
+  public boolean isInLastRound() {
+    return last && (own != null || !untried.isEmpty());
+  }
+
+  public void tick(@Nullable SiteConnection playing, List<SiteConnection> open, long nowUs) {
+    if (uploader.pending() == 0 && last) {
+      close();
+    }
+    Dialer.Connection way = way(playing, open);
+    if (site == null && way == null && !last) {
+      leaveAtUs = Long.MAX_VALUE; // The search for a site to play at comes first.
+      return;
+    }
+    if (way == null || (nowUs >= leaveAtUs && (deferred || site != null))) {
+      next(playing, open, nowUs);
+      way = way(playing, open);
+    }
+    leaveAtUs = uploader.pending() == 0 ? Long.MAX_VALUE : Math.min(leaveAtUs, nowUs + PATIENCE_US);
+    if (way != null && (own == null || ownIsReady)) {
+      uploader.send(way, nowUs);
+    }
+    if (own != null && ownIsReady && nowUs >= pingAtUs) {
+      pingAtUs = nowUs + PING_US;
+      own.send(new ViewerMessage.Ask());
+    }
+  }
+
+  /** Takes what any connection brings. Returns the chunk that is now known to be saved, if any. */
+  public Optional<Digest> receive(Dialer.Connection from, SiteMessage message, long nowUs) {
+    if (message instanceof SiteMessage.Ready && from.equals(own) && !ownIsReady) {
+      ownIsReady = true;
+      pingAtUs = nowUs + PING_US;
+    }
+    if (message instanceof SiteMessage.Receipt receipt) {
+      deferred = receipt.outcome() == SiteMessage.Outcome.RETRY;
+      if (uploader.receipt(receipt, nowUs)) {
+        leaveAtUs = Long.MAX_VALUE;
+        if (!last) {
+          untried.clear();
+        }
+        return Optional.of(receipt.chunk());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns whether the connection was its own. */
+  public boolean closed(Dialer.Connection ended) {
+    boolean wasOwn = ended.equals(own);
+    if (wasOwn) {
+      hangUp();
+    }
+    return wasOwn;
+  }
+
+  public void close() {
+    untried.clear();
+    site = null;
+    hangUp();
+  }
+
+  /** A site keeps one standby for a viewer, so the own one gives way to the player's. */
+  private Dialer.@Nullable Connection way(
+      @Nullable SiteConnection playing, List<SiteConnection> open) {
+    if (site == null) {
+      return playing == null ? null : playing.socket;
+    }
+    for (SiteConnection connection : open) {
+      if (connection.address.equals(site) && connection.state != SiteConnection.State.DIALING) {
+        hangUp();
+        return connection.socket;
+      }
+    }
+    return own;
+  }
+
+  private void next(@Nullable SiteConnection playing, List<SiteConnection> open, long nowUs) {
+    hangUp();
+    if (site == null && playing != null) {
+      open.stream().filter(it -> !it.equals(playing)).forEach(it -> untried.add(it.address));
+      if (nowUs >= dialFromUs) {
+        dialFromUs = nowUs + restUs;
+        restUs *= 2;
+        sites
+            .apply(nowUs)
+            .filter(address -> !isOpenTo(address, open))
+            .distinct()
+            .limit(MOST_DIALS)
+            .forEach(untried::add);
+      }
+    }
+    site = untried.poll();
+    if (site != null && !isOpenTo(site, open)) {
+      Hello hello = opener.hello(0, Hello.Need.NEWCOMER, nowUs);
+      own = opener.dial(site, hello.with(Set.of(Ability.STANDBY, Ability.HEDGE, Ability.UPLOAD)));
+    }
+    leaveAtUs = Long.MAX_VALUE;
+    deferred = false;
+    uploader.resendAll();
+  }
+
+  private static boolean isOpenTo(String address, List<SiteConnection> open) {
+    return open.stream().anyMatch(it -> it.address.equals(address));
+  }
+
+  private void hangUp() {
+    if (own != null) {
+      own.close();
+    }
+    own = null;
+    ownIsReady = false;
+  }
+}

@@ -1,0 +1,94 @@
+package com.lumendome.system.browser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Parts of the browser viewer by themselves, in Chromium, with no site. */
+class BrowserRulesIT {
+  @AutoClose private static IdleViewerPage page;
+
+  @BeforeAll
+  static void start(@TempDir Path folder) throws IOException {
+    page = new IdleViewerPage(folder);
+  }
+
+  @Test
+  void theTraceThatAnEarlierReleaseLeftIsKeptUntilItIsSaved() {
+    String script =
+        """
+        const { recall, remember } = await import('./memory.js');
+        const entry = (ticket, savedAtMs, unsaved) => localStorage.setItem('lumen-viewing ' + ticket, JSON.stringify(
+            { ticket, viewer: 'ann', show: 'x', pass: 'pass-' + ticket, heardOf: [], unsaved, positionMs: savedAtMs, savedAtMs }));
+        entry('a', 1000, ['first']);
+        entry('b', 2000, ['second']);
+        const visit = () => { history.replaceState(null, ''); return recall(); };
+        const { pass, positionMs } = visit();
+        const note = remember(visit());
+        const kept = visit().unsaved.sort();
+        note({ unsaved: ['second'] });
+        const left = visit().unsaved;
+        localStorage.clear();
+        return [pass, positionMs, kept, left];
+        """;
+    assertThat(run(script, 0))
+        .isEqualTo(List.of("pass-b", 2000L, List.of("first", "second"), List.of("second")));
+  }
+
+  /** Chromium gives I444 for this stream, and the worker passes on 4:2:0. */
+  @Test
+  void aDecoderThatGivesNeitherI420NorNv12HasItsFramesShown() {
+    String script =
+        """
+        const [side, config] = [32, { codec: 'vp09.01.10.08.03', optimizeForLatency: true }];
+        const colorSpace = { matrix: 'bt709', primaries: 'bt709', transfer: 'bt709', fullRange: false };
+        const pixels = Uint8Array.from({ length: 3 * side * side }, (_, at) => [120, 90, 170][Math.floor(at / side / side)]);
+        const chunk = await new Promise((output, error) => {
+          const encoder = new VideoEncoder({ output, error });
+          encoder.configure({ ...config, width: side, height: side });
+          encoder.encode(new VideoFrame(pixels, { format: 'I444', codedWidth: side, codedHeight: side, timestamp: 0, colorSpace }));
+          encoder.flush();
+        });
+        const bytes = new Uint8Array(4 + chunk.byteLength);
+        new DataView(bytes.buffer).setUint32(0, chunk.byteLength);
+        chunk.copyTo(bytes.subarray(4));
+        const worker = new Worker('video/worker.js', { type: 'module' });
+        worker.postMessage({ config: { ...config, colorSpace }, format: { frameRate: 1, widths: [192, 192] }, due: 0, shown: 0, shares: [], news: [{ segment: 0, part: -1, side: 0, bytes }], spent: [] });
+        const { frame, error } = await new Promise(heard => { worker.onmessage = ({ data }) => heard(data); });
+        worker.terminate();
+        return error ?? [frame.planes.length, Math.max(...frame.planes.map((it, at) => Math.abs(it - (at < 1024 ? 120 : at < 1280 ? 90 : 170)))) <= 3];
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(1_536L, true));
+  }
+
+  /** Red is at the top left, and then come green, blue and white. The figures are BT.709's. */
+  @ParameterizedTest
+  @ValueSource(strings = {"BGRX", "BGRA", "RGBX", "RGBA"})
+  void framesInRgbBecomePlanes(String format) {
+    String script =
+        """
+        const { copyPlanes } = await import('./video/planes.js');
+        const colors = [[255, 0, 0], [0, 255, 0], [0, 0, 255], [255, 255, 255]].map(it => [...(arguments[0][0] === 'B' ? it.reverse() : it), 255]);
+        const pixels = Uint8Array.from([0, 0, 1, 1, 0, 0, 1, 1, 2, 2, 3, 3, 2, 2, 3, 3].flatMap(it => colors[it]));
+        const planes = new Uint8Array(24);
+        await copyPlanes(new VideoFrame(pixels, { format: arguments[0], codedWidth: 4, codedHeight: 4, timestamp: 0 }), planes);
+        return planes.join(' ');
+        """;
+    assertThat(run(script, format))
+        .isEqualTo(
+            "63 63 173 173 63 63 173 173 32 32 235 235 32 32 235 235 102 42 240 128 240 26 118 128");
+  }
+
+  private static @Nullable Object run(String script, Object argument) {
+    return page.run(script, argument);
+  }
+}

@@ -1,0 +1,157 @@
+package com.lumendome.control.client;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.control.ChangeId;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.Outcome;
+import com.lumendome.control.PartKind;
+import com.lumendome.control.Proposer;
+import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.LogPosition;
+import com.lumendome.control.wire.LogCall;
+import com.lumendome.control.wire.LogCaller;
+import com.lumendome.control.wire.LogStanding;
+import com.lumendome.host.Causes;
+import com.lumendome.host.Json;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The control log as the operator's commands reach it, with the operator credential. Any thread may
+ * call it.
+ */
+public final class ControlClient implements Proposer, AutoCloseable {
+  /** Longer than a node's, since a command's first request also loads its code. */
+  private static final int READ_MS = 5_000;
+
+  private static final Duration SILENCE = Duration.ofSeconds(8);
+
+  private final OperatorClient client;
+  private final ThreadHost host;
+  private final LogCaller caller;
+
+  public ControlClient(ClusterFile cluster) {
+    client = new OperatorClient(cluster, SILENCE);
+    host =
+        new ThreadHost(() -> cluster) {
+          @Override
+          public CompletableFuture<byte[]> post(
+              String node, String path, byte[] body, int timeoutMs) {
+            return CompletableFuture.supplyAsync(
+                () -> {
+                  try {
+                    return client.call(node, "POST", path, body);
+                  } catch (IOException e) {
+                    throw new CompletionException(e);
+                  }
+                },
+                Thread::startVirtualThread);
+          }
+
+          @Override
+          public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
+            throw new UnsupportedOperationException("a command has no port");
+          }
+
+          @Override
+          public CompletableFuture<Boolean> takeUpMapOf(ControlState state) {
+            throw new UnsupportedOperationException("a command has no copy of the log");
+          }
+        };
+    caller = new LogCaller(host, READ_MS);
+  }
+
+  @Override
+  public CompletableFuture<Outcome> propose(PartKind<?> part, byte[] change) {
+    return host.submit(() -> caller.propose(caller.read(), part, change));
+  }
+
+  /** The index of a linearizable read. It fails like {@code ControlLog.read}. */
+  public CompletableFuture<Long> readIndex() {
+    return host.submit(caller::read).thenApply(LogPosition::index);
+  }
+
+  /**
+   * A copy of the format and of these parts, with every change that was committed before the call.
+   * It blocks, and throws {@link LogUnavailableException} if the log is out of reach.
+   */
+  public ControlView view(PartKind<?>... parts) {
+    List<String> names = Stream.of(parts).map(PartKind::name).toList();
+    try {
+      return new ControlState(List.of(parts), host.submit(() -> caller.view(names)).join());
+    } catch (CompletionException e) {
+      throw new LogUnavailableException(Causes.describe(e));
+    }
+  }
+
+  /** As {@link ControlView#requirePastGate}, for a command that has changed nothing yet. */
+  public void requirePastGate(String what) {
+    ControlView state;
+    try {
+      state = view();
+    } catch (LogUnavailableException e) {
+      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+    }
+    state.requirePastGate(what);
+  }
+
+  /**
+   * For a change that origins are to propose, or that rests on what the caller reads next. It
+   * blocks, and throws {@link LogUnavailableException} if the log is out of reach.
+   */
+  public ChangeId newChangeId() {
+    try {
+      return readIndex().thenApply(after -> new ChangeId(host.random().nextLong(), after)).join();
+    } catch (CompletionException e) {
+      throw new Outcome.NotCommitted(Causes.describe(e)).failure();
+    }
+  }
+
+  /** Proposes one change, under this id. */
+  public Proposer under(ChangeId id) {
+    return (part, change) ->
+        host.submit(() -> caller.propose(caller.read(), _ -> id, part, change));
+  }
+
+  /** What a member, an origin or a site says of its copy. The metrics credential will do. */
+  public static LogStanding standing(OperatorClient client, String node) throws IOException {
+    return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);
+  }
+
+  /** Whether a node says that it runs without a copy of the log. */
+  public static boolean lacksLog(OperatorClient client, String node) {
+    try {
+      client.call(node, "POST", LogCall.STANDING.path(), Json.write(true));
+      return false;
+    } catch (IOException | HttpError e) {
+      return e instanceof HttpError error && error.status() == 404;
+    }
+  }
+
+  /**
+   * Has a member begin the log anew from the best copy that any node has, and says from which.
+   *
+   * @param from the node whose copy to take instead, also if the log works
+   */
+  public static String rebuild(
+      OperatorClient client, String member, @Nullable String from, boolean skipSilent)
+      throws IOException {
+    return client.post(
+        member, LogCall.REBUILD.path(), new LogCall.Rebuild(from, skipSilent), String.class);
+  }
+
+  @Override
+  public void close() {
+    host.close();
+    client.close();
+  }
+}

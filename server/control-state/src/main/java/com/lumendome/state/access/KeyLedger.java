@@ -1,0 +1,97 @@
+package com.lumendome.state.access;
+
+import com.lumendome.keys.TicketKeys;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The {@link AccessState}'s record of which ticket keys are retired, and which must not be yet. A
+ * generation of the log may begin from a restored disk, without the record of the last sales, whose
+ * tickets may open a year later. Any thread may read it.
+ */
+public final class KeyLedger {
+  /**
+   * Tickets that expire by this time may have been sold with the key {@code from}, or a later one.
+   *
+   * @param newest the last that an origin held. A restore may have taken later ones from it
+   */
+  public record UnknownSales(int from, int newest, long untilS) {
+    public boolean concerns(String keyId, Instant madeAt) {
+      int key = TicketKeys.number(keyId);
+      Instant restored = Instant.ofEpochSecond(untilS).minus(TicketHorizon.LONGEST_TO_EXPIRY);
+      return key >= from && (key <= newest || !madeAt.isAfter(restored));
+    }
+  }
+
+  /** The last generation that an origin has accounted for, and the key that it then signed with. */
+  record Start(long generation, int key) {}
+
+  /** As a snapshot holds it. */
+  record Saved(Map<String, Boolean> retired, List<UnknownSales> sales, Map<String, Start> starts) {}
+
+  private static final Start NO_START = new Start(0, 0);
+
+  /** By key id, whether its viewings have ended too, as those of a leaked key do. */
+  private final Map<String, Boolean> retired = new TreeMap<>();
+
+  private final Map<Integer, UnknownSales> salesByFirstKey = new TreeMap<>();
+  private final Map<String, Start> starts = new TreeMap<>();
+
+  /** Whether the key may no longer sign. */
+  public synchronized boolean isRetired(String keyId) {
+    return retired.containsKey(keyId);
+  }
+
+  /** Whether its tickets, passes and viewings have ended too. */
+  public synchronized boolean isDropped(String keyId) {
+    return retired.getOrDefault(keyId, false);
+  }
+
+  public synchronized void retire(String keyId, boolean dropped) {
+    retired.merge(keyId, dropped, Boolean::logicalOr);
+  }
+
+  /** Until it has, the record does not tell how long the tickets of this origin's keys last. */
+  public synchronized boolean hasAccountedFor(String origin, long generation) {
+    return starts.getOrDefault(origin, NO_START).generation >= generation;
+  }
+
+  public synchronized List<UnknownSales> unknownSales() {
+    return List.copyOf(salesByFirstKey.values());
+  }
+
+  /**
+   * A key that was already replaced at the origin's last start has signed nothing since. If it were
+   * kept again, a cluster that reboots each year would never retire it.
+   */
+  public synchronized void account(AccessChange.SalesMayBeLost word) {
+    int from = Math.min(starts.getOrDefault(word.origin(), NO_START).key, word.signingKey());
+    long untilS = word.nowS() + TicketHorizon.LONGEST_TO_EXPIRY.toSeconds();
+    keep(new UnknownSales(from, word.newestKey(), untilS));
+    noteStart(word.origin(), word.generation(), word.signingKey());
+  }
+
+  public synchronized void keep(UnknownSales sales) {
+    salesByFirstKey.merge(
+        sales.from,
+        sales,
+        (a, b) ->
+            new UnknownSales(a.from, Math.max(a.newest, b.newest), Math.max(a.untilS, b.untilS)));
+  }
+
+  public synchronized void noteStart(String origin, long generation, int key) {
+    starts.put(origin, new Start(generation, key));
+  }
+
+  synchronized Saved saved() {
+    return new Saved(new TreeMap<>(retired), unknownSales(), new TreeMap<>(starts));
+  }
+
+  synchronized void load(Saved saved) {
+    retired.putAll(saved.retired);
+    saved.sales.forEach(this::keep);
+    starts.putAll(saved.starts);
+  }
+}

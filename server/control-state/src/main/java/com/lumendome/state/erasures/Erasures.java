@@ -1,0 +1,226 @@
+package com.lumendome.state.erasures;
+
+import com.lumendome.control.ControlPart;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.DenialHolder;
+import com.lumendome.control.DenialHolder.Lost;
+import com.lumendome.control.DenialHolder.Repeat;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.PartKind;
+import com.lumendome.host.Causes;
+import com.lumendome.host.Json;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.RememberErased;
+import com.lumendome.state.erasures.ErasureChange.RestoreEras;
+import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Every delete of a viewer, and of a show's traces. Nothing else decides one: trace stores and
+ * sites carry out what their copies of this say.
+ */
+public final class Erasures implements ControlPart, DenialHolder {
+  public static final PartKind<Erasures> KIND = PartKind.pastGate("erasures", Erasures::new);
+
+  /** Above the generations that earlier releases drew, so it erases any disk of theirs. */
+  public static final int FIRST_GENERATION = 6_000_000;
+
+  /** A chunk's encoding has no room for more. */
+  public static final int MAX_GENERATION = 9_999_999;
+
+  /** Each takes 64 bytes of a snapshot, and about 170 of every node's heap. */
+  static final int MOST_BANS = 2_000_000;
+
+  /** Nothing in it changes. */
+  private record Standing(boolean inForce, Set<Long> lineages, Map<String, ShowEras> shows) {}
+
+  private final ControlView state;
+  private final Set<Ban> banned = ConcurrentHashMap.newKeySet();
+
+  /** Guarded by this. */
+  private final List<Ban> oldestFirst = new ArrayList<>();
+
+  private volatile long fingerprint;
+  private volatile Standing standing = new Standing(false, Set.of(), Map.of());
+
+  private Erasures(ControlView state) {
+    this.state = state;
+  }
+
+  public static Erasures in(ControlView log) {
+    return log.part(KIND);
+  }
+
+  public boolean has(Ban ban) {
+    return banned.contains(ban);
+  }
+
+  /** Whether the viewer's data of this show is deleted, past and future. */
+  public boolean bans(String viewer, Digest show) {
+    return !banned.isEmpty() && Ban.covering(viewer, show).stream().anyMatch(banned::contains);
+  }
+
+  /** Up to so many of the bans that follow the first {@code skip}. The list only grows. */
+  public synchronized List<Ban> bansAfter(int skip, int most) {
+    return List.copyOf(oldestFirst.subList(skip, skip + Math.min(most, banCount() - skip)));
+  }
+
+  /** Equal for equal sets of bans, and 0 if there is none. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  public synchronized int banCount() {
+    return oldestFirst.size();
+  }
+
+  /** The one in which the show's chunks are saved now. */
+  public int generation(Digest show) {
+    Map<String, ShowEras> shows = standing.shows;
+    ShowEras eras = shows.isEmpty() ? null : shows.get(show.toString());
+    return eras == null ? 0 : eras.generation();
+  }
+
+  public ErasureSummary summary() {
+    Standing now = standing;
+    boolean awaitsImport = !now.inForce && state.part(FormatGate.KIND).isMidUpgrade();
+    return new ErasureSummary(
+        state.clusterId(), now.inForce, awaitsImport, now.lineages, now.shows);
+  }
+
+  @Override
+  public byte[] apply(long index, byte[] bytes) {
+    switch (Json.read(bytes, ErasureChange.class)) {
+      case BanViewers change -> ban(change);
+      case EraseShow change -> erase(change);
+      case RememberErased change -> alter(change.show(), it -> it.remembering(change.eras()));
+      case RestoreEras change -> alter(change.show(), it -> it.restoring(change.eras()));
+      case TakeOverStores change -> takeOver(change);
+    }
+    return new byte[0];
+  }
+
+  private void ban(BanViewers change) {
+    List<Ban> news =
+        change.keys().stream()
+            .map(key -> Ban.parse(key).orElseThrow(() -> new BadInputException("it is no ban")))
+            .filter(ban -> !has(ban))
+            .toList();
+    if (banCount() + news.size() > MOST_BANS) {
+      throw new BadInputException("a cluster holds up to " + MOST_BANS + " deletes of viewers");
+    }
+    if (!change.imported()) {
+      comeIntoForce();
+    }
+    news.forEach(this::add);
+  }
+
+  private synchronized void add(Ban ban) {
+    if (banned.add(ban)) {
+      oldestFirst.add(ban);
+      fingerprint = fingerprint ^ ban.hash();
+    }
+  }
+
+  private void erase(EraseShow change) {
+    if (change.generation() < 1 || change.generation() > MAX_GENERATION) {
+      throw new BadInputException("a generation is 1 to " + MAX_GENERATION);
+    }
+    if (generation(Digest.parse(change.show())) < change.generation()) {
+      comeIntoForce();
+      int next = Math.max(change.generation(), FIRST_GENERATION);
+      alter(change.show(), it -> it.deleted(next, change.era()));
+    }
+  }
+
+  private void comeIntoForce() {
+    if (summary().awaitsImport()) {
+      throw new BadInputException(Causes.describe(FormatGate.closedTo("a delete")));
+    }
+    standing = new Standing(true, standing.lineages, standing.shows);
+  }
+
+  /** Only once, since later stores would have missed deletes that could erase what they saved. */
+  private void takeOver(TakeOverStores change) {
+    if (!standing.inForce) {
+      change.generations().forEach((show, old) -> alter(show, it -> it.inGeneration(old)));
+      standing = new Standing(true, new TreeSet<>(change.lineages()), standing.shows);
+    }
+  }
+
+  private void alter(String show, UnaryOperator<ShowEras> change) {
+    String id = Digest.parse(show).toString();
+    Map<String, ShowEras> shows = new TreeMap<>(standing.shows);
+    shows.put(id, change.apply(summary().of(id)));
+    standing = new Standing(standing.inForce, standing.lineages, shows);
+  }
+
+  /** A show's delete would also take what was saved since it was lost, so the operator decides. */
+  @Override
+  public List<Lost> missingFrom(ControlView log, long sharedUpTo) {
+    Erasures present = in(log);
+    ErasureSummary theirs = present.summary();
+    List<Ban> lost = bansAfter(0, MOST_BANS).stream().filter(ban -> !present.has(ban)).toList();
+    List<Lost> missing = new ArrayList<>();
+    // As imported ones they neither wait for the end of an upgrade nor cut one short.
+    BanViewers.inBatches(lost, true).forEach(batch -> missing.add(new Repeat(Json.write(batch))));
+    if (standing.inForce && !theirs.inForce()) {
+      Map<String, Integer> old = new TreeMap<>();
+      standing.shows.forEach((show, eras) -> old.put(show, eras.generation()));
+      old.values().removeIf(generation -> generation >= FIRST_GENERATION);
+      missing.add(new Repeat(Json.write(new TakeOverStores(standing.lineages, old))));
+    }
+    standing.shows.forEach(
+        (show, eras) -> {
+          if (!theirs.of(show).erased().containsAll(eras.erased())) {
+            missing.add(new Repeat(Json.write(new RememberErased(show, eras.erased()))));
+          }
+          if (!Collections.disjoint(theirs.of(show).held(), eras.erased())) {
+            missing.add(
+                new Ask(
+                    "the delete of all traces of show %s was lost. 'lumen traces delete CLUSTER.yaml --show %s' repeats it, and also takes what was saved since"
+                        .formatted(show, show)));
+          }
+        });
+    return missing;
+  }
+
+  @Override
+  public synchronized void save(DataOutput out) throws IOException {
+    Json.save(
+        new Standing(
+            standing.inForce, new TreeSet<>(standing.lineages), new TreeMap<>(standing.shows)),
+        out);
+    out.writeInt(oldestFirst.size());
+    for (Ban ban : oldestFirst) {
+      out.write(ban.viewer().toBytes());
+      out.write(ban.show().toBytes());
+    }
+  }
+
+  @Override
+  public void load(DataInput in) throws IOException {
+    standing = Json.load(in, Standing.class);
+    byte[] bytes = new byte[2 * Digest.BYTES];
+    for (int left = in.readInt(); left > 0; left--) {
+      in.readFully(bytes);
+      ByteBuffer both = ByteBuffer.wrap(bytes);
+      add(new Ban(Digest.read(both), Digest.read(both)));
+    }
+  }
+}

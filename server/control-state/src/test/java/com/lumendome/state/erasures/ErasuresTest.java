@@ -1,0 +1,138 @@
+package com.lumendome.state.erasures;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.control.DenialHolder.Ask;
+import com.lumendome.control.DenialHolder.Lost;
+import com.lumendome.control.DenialHolder.Repeat;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.Outcome;
+import com.lumendome.control.Proposer;
+import com.lumendome.host.Json;
+import com.lumendome.media.Digest;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.RestoreEras;
+import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ErasuresTest {
+  private static final Digest SHOW = Digest.of(new byte[1]);
+  private static final String ID = SHOW.toString();
+  private static final BanViewers ANN = new BanViewers(List.of(Ban.of("ann", SHOW).key()), false);
+
+  private final MemoryLog log = new MemoryLog("ours");
+
+  @Test
+  void aBanCoversItsNameInItsShowOrInAll() {
+    commit(log, ANN, ANN, new BanViewers(List.of(Ban.of("bob", Digest.ZERO).key()), false));
+    Erasures erasures = Erasures.in(log);
+    Digest other = Digest.of(new byte[2]);
+    assertThat(List.of(erasures.bans("ann", SHOW), erasures.bans("bob", other))).containsOnly(true);
+    assertThat(List.of(erasures.bans("ann", other), erasures.bans("Ann", SHOW)))
+        .containsOnly(false);
+    assertThat(erasures.banCount()).isEqualTo(2);
+  }
+
+  @Test
+  void aNameThatUnicodeOnlyComposesInAnotherWayIsAnotherViewers() {
+    commit(log, new BanViewers(List.of(Ban.of("\ufa19\u7530", Digest.ZERO).key()), false));
+    assertThat(
+            Stream.of("\ufa19\u7530", "\u795e\u7530")
+                .map(name -> Erasures.in(log).bans(name, SHOW)))
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aQuarterOfAMillionBansFitTheLogsChangesAndOutlastASnapshot() throws IOException {
+    List<Ban> bans = IntStream.range(0, 260_000).mapToObj(i -> Ban.of("v" + i, SHOW)).toList();
+    for (BanViewers batch : BanViewers.inBatches(bans, false)) {
+      assertThat(Json.write(batch).length).isLessThan(Proposer.MAX_CHANGE_BYTES);
+      commit(log, batch);
+    }
+    assertThat(throughASnapshot().bansAfter(0, Integer.MAX_VALUE).equals(bans)).isTrue();
+  }
+
+  @Test
+  void aShowsDeleteErasesItsEraAndTheRestoredOnesOnce() {
+    commit(
+        log,
+        new RestoreEras(ID, Set.of("theirs")),
+        new EraseShow(ID, 1, "second"),
+        new EraseShow(ID, 1, "repeat"),
+        new RestoreEras(ID, Set.of("ours")));
+    assertThat(Erasures.in(log).summary().of(ID))
+        .isEqualTo(
+            new ShowEras(Erasures.FIRST_GENERATION, Set.of("second"), Set.of("ours", "theirs")));
+  }
+
+  @Test
+  void duringAnUpgradeNothingIsDeletedUntilTheStoresAreTakenOverWhichHappensOnce() {
+    FormatGate.pass(log.beforeGate()).join().orThrow();
+    assertThat(ANN.proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(new EraseShow(ID, 1, "e").proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    commit(
+        log,
+        new TakeOverStores(Set.of(7L), Map.of(ID, 3)),
+        ANN,
+        new TakeOverStores(Set.of(8L), Map.of(ID, 4)));
+    ErasureSummary summary = Erasures.in(log).summary();
+    assertThat(LongStream.of(7, 8, summary.newLineage(-1)).mapToObj(summary::owns))
+        .containsExactly(true, false, true);
+    assertThat(Erasures.in(new MemoryLog("other")).summary().owns(summary.newLineage(-1)))
+        .isFalse();
+    assertThat(Erasures.in(log).generation(SHOW)).isEqualTo(3);
+  }
+
+  @Test
+  void aSnapshotHoldsAll() throws IOException {
+    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN, new EraseShow(ID, 1, "second"));
+    Erasures loaded = throughASnapshot();
+    assertThat(loaded.summary()).isEqualTo(Erasures.in(log).summary());
+    assertThat(loaded.fingerprint()).isEqualTo(Erasures.in(log).fingerprint()).isNotZero();
+  }
+
+  @Test
+  void aPartedCopyHandsBansBackAndOnlyAsksAboutAShow() {
+    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN, new EraseShow(ID, 1, "second"));
+    MemoryLog restored = new MemoryLog("ours");
+    for (Lost lost : Erasures.in(log).missingFrom(restored, 0)) {
+      if (lost instanceof Repeat(byte[] change)) {
+        restored.propose(Erasures.KIND, change).join().orThrow();
+      }
+    }
+    assertThat(Erasures.in(restored).bans("ann", SHOW)).isTrue();
+    assertThat(Erasures.in(restored).summary().owns(7)).isTrue();
+    assertThat(Erasures.in(restored).generation(SHOW)).isZero();
+    assertThat(Erasures.in(log).missingFrom(restored, 0))
+        .singleElement()
+        .isInstanceOfSatisfying(Ask.class, ask -> assertThat(ask.text()).contains("--show " + ID));
+
+    commit(restored, new EraseShow(ID, 1, "again"));
+    assertThat(Erasures.in(log).missingFrom(restored, 0)).isEmpty();
+  }
+
+  private static void commit(MemoryLog to, ErasureChange... changes) {
+    Stream.of(changes).forEach(change -> change.proposeTo(to).join().orThrow());
+  }
+
+  private Erasures throughASnapshot() throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    Erasures.in(log).save(new DataOutputStream(bytes));
+    Erasures loaded = Erasures.in(new MemoryLog("ours"));
+    loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+    return loaded;
+  }
+}

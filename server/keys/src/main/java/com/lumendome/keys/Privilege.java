@@ -1,0 +1,38 @@
+package com.lumendome.keys;
+
+import java.util.Locale;
+
+/** What a credential allows. The operator's allows everything, and each other only its own. */
+public enum Privilege {
+  OPERATOR("operator/token"),
+
+  /** Reading nodes' metrics and status. */
+  METRICS("operator/metrics-token"),
+
+  /** Listing the shows, and issuing tickets. */
+  TICKETS("operator/tickets-token");
+
+  /** In the keys folder. */
+  final String tokenFile;
+
+  Privilege(String tokenFile) {
+    this.tokenFile = tokenFile;
+  }
+
+  /**
+   * A file for each, since version 0.3.0 takes every digest in the operator's file for the
+   * operator's.
+   */
+  public String digestsFile() {
+    return "public/" + this + ".sha256";
+  }
+
+  public boolean allows(Privilege needed) {
+    return this == OPERATOR || this == needed;
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,5 +1,0 @@
-/** The cluster file, and YAML reading whose errors name the line and the cause. */
-@NullMarked
-package com.lumendome.node.config;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,8 +1,0 @@
-package com.lumendome.node.control;
-
-/** No majority of the control log's members answered in time. */
-public final class LogUnavailableException extends RuntimeException {
-  public LogUnavailableException(String why) {
-    super(why);
-  }
-}

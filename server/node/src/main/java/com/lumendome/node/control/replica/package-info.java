@@ -1,5 +1,0 @@
-/** The state machines of members and followers. */
-@NullMarked
-package com.lumendome.node.control.replica;
-
-import org.jspecify.annotations.NullMarked;

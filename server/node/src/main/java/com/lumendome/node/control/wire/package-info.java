@@ -1,5 +1,0 @@
-/** What nodes ask each other about the log, and both ends of its feed. */
-@NullMarked
-package com.lumendome.node.control.wire;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** How a node's link is shared among the sites that fetch shows over it. */
-@NullMarked
-package com.lumendome.node.fill;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Where the sites lie, which of them stand in for which, and which one a viewer should use. */
-@NullMarked
-package com.lumendome.node.fleet;
-
-import org.jspecify.annotations.NullMarked;

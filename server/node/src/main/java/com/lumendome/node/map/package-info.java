@@ -1,5 +1,0 @@
-/** How the cluster's map, its origins and sites, gets from the control log to every node. */
-@NullMarked
-package com.lumendome.node.map;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** What the control log knows of which shows sites should hold: orders, and popularity. */
-@NullMarked
-package com.lumendome.node.placement;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Orders to warm in the form that logs of format 1 hold. */
-@NullMarked
-package com.lumendome.node.placement.upgrade;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,5 +1,0 @@
-/** Who may watch what: passes, revocations and unpublished shows, and how nodes share them. */
-@NullMarked
-package com.lumendome.node.tickets;
-
-import org.jspecify.annotations.NullMarked;

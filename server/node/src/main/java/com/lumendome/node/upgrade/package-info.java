@@ -1,5 +1,0 @@
-/** Reads what earlier releases have stored or sold. */
-@NullMarked
-package com.lumendome.node.upgrade;
-
-import org.jspecify.annotations.NullMarked;

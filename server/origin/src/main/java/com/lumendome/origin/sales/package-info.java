@@ -1,0 +1,5 @@
+/** Sells tickets and schedules showings. */
+@NullMarked
+package com.lumendome.origin.sales;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,72 @@
+package com.lumendome.origin.storage;
+
+import com.lumendome.media.Excerpt;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored copy that is not on sale: what a publish that is under way, or was interrupted, has
+ * written so far, a copy that nobody has committed, or one that cannot be read.
+ *
+ * @param id empty while the show is still being made, since its id is a digest of all of it
+ * @param title empty if nobody can read it
+ * @param damage what is wrong with a show whose publish did finish
+ * @param whole true if it lacks only the catalogue's word
+ * @param heldBack true if only the operator's command can put it on sale
+ */
+public record UnfinishedShow(
+    String id,
+    String title,
+    @Nullable String folder,
+    @Nullable Instant date,
+    @Nullable String damage,
+    @Nullable Boolean whole,
+    @Nullable Boolean heldBack) {
+  /** Holds the title, from a publish's first write to its last. */
+  public static final String TITLE_FILE = "unfinished";
+
+  /** The damage of a long show that has just arrived. */
+  public static final String BEING_CHECKED = "its files are still being checked";
+
+  /** The damage of an AV1 show that came before its twin. */
+  public static final String WAITS_FOR_H264 = "it waits for its twin in H.264";
+
+  public UnfinishedShow(String id, String title) {
+    this(id, title, null, null, null, null, null);
+  }
+
+  /** What it is, and what the operator can do about it. */
+  public String notice(String place) {
+    return "%s%s is %s"
+        .formatted(
+            title.isEmpty() ? "a show" : "'" + Excerpt.of(title) + "'",
+            id.isEmpty() ? "" : " (" + id + ")",
+            state(place));
+  }
+
+  private String state(String place) {
+    String keep = "lumen publish FILE " + id + " --keep";
+    if (WAITS_FOR_H264.equals(damage)) {
+      return "in %s, where %s. Publish that, or lock out devices that lack AV1 with '%s --av1-only'"
+          .formatted(place, damage, keep);
+    }
+    if (BEING_CHECKED.equals(damage)) {
+      return "in %s, where %s".formatted(place, damage);
+    }
+    if (Boolean.TRUE.equals(heldBack)) {
+      return "kept off sale in %s, since no command has committed it. Put it on sale with '%s', or delete it with 'unpublish'"
+          .formatted(place, keep);
+    }
+    if (Boolean.TRUE.equals(whole)) {
+      return "in %s, and waits for the control log".formatted(place);
+    }
+    String state =
+        damage == null
+            ? "unfinished in " + place
+            : "damaged or unreadable in %s (%s)".formatted(place, Excerpt.of(damage));
+    return state
+        + (title.isEmpty() && id.isEmpty()
+            ? ". The next publish there removes it"
+            : ". Publish it again, or unpublish it");
+  }
+}

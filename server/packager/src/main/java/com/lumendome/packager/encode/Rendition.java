@@ -1,0 +1,10 @@
+package com.lumendome.packager.encode;
+
+/**
+ * How one sharp level is encoded.
+ *
+ * @param width of the whole sphere, in pixels
+ * @param crf x264's constant rate factor: 6 more about halves the size
+ * @param maxTileBytes about the most that a tile may take, whatever that does to its quality
+ */
+record Rendition(int width, double crf, int maxTileBytes) {}

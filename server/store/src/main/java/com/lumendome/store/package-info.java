@@ -1,5 +1,0 @@
-/** Shows in S3-compatible storage: uploading them, and an origin's access to them. */
-@NullMarked
-package com.lumendome.store;
-
-import org.jspecify.annotations.NullMarked;

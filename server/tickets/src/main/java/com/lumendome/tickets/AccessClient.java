@@ -1,0 +1,194 @@
+package com.lumendome.tickets;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.config.SiteSpec;
+import com.lumendome.keys.TicketKeys;
+import com.lumendome.state.access.KeyLedger;
+import com.lumendome.state.map.KnownMap;
+import com.lumendome.tickets.AccessRoutes.Commit;
+import com.lumendome.tickets.AccessRoutes.Confirmation;
+import com.lumendome.tickets.AccessRoutes.Summary;
+import com.lumendome.transport.client.ClosedPorts;
+import com.lumendome.transport.client.NodePoll;
+import com.lumendome.transport.client.OperatorClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Asks the origins and sites, for the operator, what they have from the control log. */
+public record AccessClient(ClusterFile cluster, OperatorClient client) {
+  /**
+   * How far a committed change has got among the origins and sites.
+   *
+   * @param down nodes that are not running. They catch up before they answer anybody
+   * @param inDoubt why each of the others did not confirm it
+   * @param left what is left to do, by a node or by the operator
+   */
+  public record Delivery(
+      int connectionsEnded, List<String> down, List<String> inDoubt, List<String> left) {}
+
+  /**
+   * What the origins know between them.
+   *
+   * @param originTime the earliest of their clocks, if all answered and are up to date
+   * @param signing the id of the ticket key that each signs with
+   */
+  public record Survey(
+      Map<String, Long> lastExpiriesS,
+      List<KeyLedger.UnknownSales> unknownSales,
+      Optional<Instant> originTime,
+      Map<String, String> signing,
+      Map<String, Instant> keysMadeAt) {
+
+    /** As it holds for the ticket keys that were made at these times, by id. */
+    public Survey forKeys(Map<String, Instant> madeAt) {
+      return new Survey(lastExpiriesS, unknownSales, originTime, signing, madeAt);
+    }
+
+    /** No ticket that is known, of this key or this show, expires later. */
+    public long lastExpiryS(String keyOrShow) {
+      return lastExpiriesS.getOrDefault(keyOrShow, 0L);
+    }
+
+    /** The same for a key, with the sales that a restore may have lost. */
+    public long keptUntilS(String keyId) {
+      return unknownSales.stream()
+          .filter(sales -> sales.concerns(keyId, keysMadeAt.getOrDefault(keyId, Instant.MAX)))
+          .mapToLong(KeyLedger.UnknownSales::untilS)
+          .reduce(lastExpiryS(keyId), Math::max);
+    }
+
+    /**
+     * An origin that signs with this key, or with an older one, and so has this one yet to come.
+     */
+    public Optional<String> signerOf(String keyId) {
+      return signing.entrySet().stream()
+          .filter(each -> TicketKeys.number(each.getValue()) <= TicketKeys.number(keyId))
+          .map(Map.Entry::getKey)
+          .findFirst();
+    }
+
+    /** Whether the key's {@link #keptUntilS} is only the worst that a restore could have lost. */
+    public boolean isKeptForLostSales(String keyId) {
+      return lastExpiryS(keyId) < keptUntilS(keyId);
+    }
+
+    public boolean mayHaveTickets(String keyId) {
+      return signerOf(keyId).isPresent()
+          || originTime.map(now -> now.getEpochSecond() < keptUntilS(keyId)).orElse(true);
+    }
+  }
+
+  /**
+   * As {@link #confirm}, at every origin and site that the cluster has.
+   *
+   * @param map read after the commit, so that a node which it lacks has the change before it serves
+   */
+  public static Delivery confirmEverywhere(
+      KnownMap map, Duration silence, long index, List<String> shows) {
+    try (OperatorClient client = new OperatorClient(map.cluster(), silence)) {
+      Delivery known = new AccessClient(map.cluster(), client).confirm(index, shows);
+      List<String> inDoubt = new ArrayList<>(known.inDoubt);
+      map.doubt().ifPresent(doubt -> inDoubt.add("every node: " + doubt));
+      return new Delivery(known.connectionsEnded, known.down, inDoubt, known.left);
+    }
+  }
+
+  /** Waits for each origin and site to act on a change, and on the unpublishing of the shows. */
+  public Delivery confirm(long index, List<String> shows) {
+    Commit commit = new Commit(index, shows);
+    List<String> inDoubt = new ArrayList<>();
+    List<String> left = new ArrayList<>();
+    int ended = 0;
+    List<Member> down = followers();
+    // A node that was not running may have started since, and caught up from one that lacked the
+    // change. So it is asked again once the others have it.
+    for (int round = 0; round < 2; round++) {
+      List<Member> asked = down;
+      down = new ArrayList<>();
+      for (NodePoll.Answer<Optional<Confirmation>> answer :
+          NodePoll.ask(asked, node -> confirmAt(node, commit))) {
+        Optional<Confirmation> confirmation = answer.value();
+        if (confirmation == null) {
+          inDoubt.add(String.valueOf(answer.failure()));
+        } else if (confirmation.isEmpty()) {
+          down.add(answer.node());
+        } else {
+          ended += confirmation.get().connectionsEnded();
+          confirmation
+              .map(Confirmation::left)
+              .ifPresent(work -> left.add(answer.node().id() + " " + work));
+        }
+      }
+    }
+    return new Delivery(ended, down.stream().map(Member::id).toList(), inDoubt, left);
+  }
+
+  public Survey survey() {
+    Map<String, Long> expiries = new TreeMap<>();
+    List<KeyLedger.UnknownSales> unknown = new ArrayList<>();
+    List<Instant> times = new ArrayList<>();
+    Map<String, String> signing = new TreeMap<>();
+    summaries(cluster.origins())
+        .forEach(
+            (origin, summary) -> {
+              summary.lastExpiriesS().forEach((id, timeS) -> expiries.merge(id, timeS, Math::max));
+              Optional.ofNullable(summary.unknownSales()).ifPresent(unknown::addAll);
+              Optional.ofNullable(summary.originTime())
+                  .filter(_ -> summary.informed() && summary.unknownSales() != null)
+                  .ifPresent(times::add);
+              Optional.ofNullable(summary.signsWith()).ifPresent(key -> signing.put(origin, key));
+            });
+    boolean all = times.size() == cluster.origins().size();
+    return new Survey(
+        expiries,
+        unknown,
+        all ? times.stream().min(Instant::compareTo) : Optional.empty(),
+        signing,
+        Map.of());
+  }
+
+  /** See {@code AccessState.usedSites}. It is by the newest origin or site that has caught up. */
+  public Optional<Set<String>> usedSites() {
+    return summaries(followers()).values().stream()
+        .filter(Summary::informed)
+        .max(Comparator.comparingLong(Summary::index))
+        .map(Summary::usedSites);
+  }
+
+  private List<Member> followers() {
+    return Stream.concat(cluster.origins().stream(), cluster.sites().stream().map(SiteSpec::member))
+        .toList();
+  }
+
+  /** Of those that answer, by id. */
+  private Map<String, Summary> summaries(List<Member> nodes) {
+    Map<String, Summary> summaries = new TreeMap<>();
+    for (NodePoll.Answer<Summary> answer :
+        NodePoll.ask(nodes, node -> client.get(node, AccessRoutes.SUMMARY_PATH, Summary.class))) {
+      Optional.ofNullable(answer.value()).ifPresent(it -> summaries.put(answer.node().id(), it));
+    }
+    return summaries;
+  }
+
+  /** Empty if the node is known not to run. */
+  private Optional<Confirmation> confirmAt(String node, Commit commit) throws IOException {
+    try {
+      return Optional.of(client.post(node, AccessRoutes.CONFIRM_PATH, commit, Confirmation.class));
+    } catch (IOException e) {
+      if (ClosedPorts.ofNode(cluster, node)) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,252 @@
+package com.lumendome.tickets.stories;
+
+import static com.lumendome.control.replica.LogWorld.ALL;
+import static com.lumendome.control.replica.LogWorld.MEMBERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.LostChanges;
+import com.lumendome.control.replica.LogWorld;
+import com.lumendome.control.replica.SimulatedDisk;
+import com.lumendome.control.wire.LogCall;
+import com.lumendome.keys.Keys;
+import com.lumendome.media.Digest;
+import com.lumendome.state.catalogue.Showing;
+import com.lumendome.state.catalogue.Showings;
+import com.lumendome.tickets.Denial;
+import com.lumendome.tickets.TicketJudge;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The log starts without a silent node only on the operator's word, and that loses no denial. */
+class HandBackStoriesTest {
+  private static final LogCall.Rebuild SKIP_SILENT = new LogCall.Rebuild(null, true);
+  private static final Showing GALA =
+      new Showing("gala", Digest.ZERO.toString(), 5_000, "o1", 0, false);
+
+  private LogWorld world = LogWorld.founded(1);
+  private Keys keys;
+  private SimulatedTickets tickets;
+
+  @BeforeEach
+  void makeKeys(@TempDir Path folder) throws IOException {
+    keys = SimulatedTickets.keysIn(folder);
+    tickets = new SimulatedTickets(world, keys);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r1", "r2", "r3", "s1"})
+  void afterAPowerCutOneCommandStartsTheLogWithout(String dead) {
+    world.commit(1);
+    world.cutPower(ALL);
+    allBut(dead).forEach(world::start);
+    world.assertLogIsDown();
+    assertThat(allBut(dead).subList(0, 2))
+        .allSatisfy(
+            id ->
+                assertThat(world.log(id).health().trouble())
+                    .contains("waits for " + dead + ".", "'lumen control rebuild --skip-silent'"));
+
+    long commandMs = world.nowMs;
+    assertThat(world.rebuild(SKIP_SILENT)).contains("without " + dead);
+    world.runUntil(5_000, () -> allBut(dead).stream().allMatch(id -> world.log(id).caughtUp()));
+    assertThat(world.nowMs - commandMs).isLessThan(5_000);
+    world.commit(2);
+    world.start(dead);
+    world.assertAllHave(1L, 2L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r3", "s1"})
+  void theOnlyNodeWithARevocationAndACancelHandsThemBack(String keeper) {
+    world.finish(Showings.schedule(world.log("o1"), GALA, Instant.EPOCH)).orThrow();
+    TicketJudge.Admitted revoked = tickets.sell("bob").orElseThrow();
+    TicketJudge.Admitted cancelled = tickets.sellFor(GALA);
+    Map<String, SimulatedDisk> images = imagesWithout(keeper);
+    // Generations that the restored log will not have reached.
+    reboot();
+    reboot();
+    tickets.revoke("bob").orThrow();
+    world.finish(Showings.cancel(world.log("o1"), "gala")).orThrow();
+    TicketJudge.Admitted replacement = tickets.sell("bob").orElseThrow();
+    restoreAndSkip(images);
+    assertThat(tickets.show("s2", revoked)).isEmpty();
+    world.commit(1);
+
+    world.start(keeper);
+    world.assertAllHave(1L);
+    world.run(100);
+
+    assertThat(tickets.show("s2", revoked)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s2", cancelled)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s2", replacement)).isEmpty();
+  }
+
+  @Test
+  void aRevocationThatComesBackLateRevivesNoTicketThatALaterOneEnded() {
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    tickets.revoke("ann").orThrow();
+    TicketJudge.Admitted namesTheLostOne = tickets.sell("ann").orElseThrow();
+    restoreAndSkip(images);
+    tickets.revoke("ann").orThrow();
+
+    world.start("s1");
+    world.assertAllHave();
+
+    assertThat(tickets.show("s1", namesTheLostOne)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s1", tickets.sell("ann").orElseThrow())).isEmpty();
+  }
+
+  @Test
+  void aSecondNodeWithTheSameDenialsEndsNothingThatCameSince() {
+    world.finish(Showings.schedule(world.log("o1"), GALA, Instant.EPOCH)).orThrow();
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    images.remove("s2");
+    tickets.revoke("ann").orThrow();
+    world.finish(Showings.cancel(world.log("o1"), "gala")).orThrow();
+    restoreAndSkip(images);
+    tickets.revoke("ann").orThrow();
+    world.start("s1");
+    world.runUntil(5_000, world.log("s1")::caughtUp);
+    world.finish(Showings.schedule(world.log("o1"), GALA, Instant.EPOCH)).orThrow();
+    TicketJudge.Admitted ticket = tickets.sellFor(GALA);
+
+    world.start("s2");
+    world.assertAllHave();
+
+    assertThat(tickets.show("s2", ticket)).isEmpty();
+  }
+
+  @Test
+  void whatOnlyTheOperatorMayRepeatIsAWarningUntilItIsDismissed() {
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    world.finish(Showings.schedule(world.log("o1"), GALA, Instant.EPOCH)).orThrow();
+    restoreAndSkip(images);
+    world.start("s1");
+    world.assertAllHave();
+    world.run(500);
+
+    assertThat(world.log("s1").part(Showings.KIND).named("gala")).isEmpty();
+    assertThat(world.log("r1").part(LostChanges.KIND).warning().orElseThrow())
+        .contains("lumen control lost", "'gala'");
+    String text = world.log("r1").part(LostChanges.KIND).all().getFirst();
+    world.finish(LostChanges.dismiss(world.log("o1"), text)).orThrow();
+    world.run(500);
+    assertThat(world.log("r1").part(LostChanges.KIND).warning()).isEmpty();
+  }
+
+  @Test
+  void aFolderFromACloneIsMergedOnlyOnTheOperatorsWord() {
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    world.run(100);
+    Map<String, SimulatedDisk> original = world.backUp(ALL);
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    SimulatedDisk ofTheClone = world.disks.get("s1").backup();
+    world.restartAllFrom(original);
+
+    world.restartOn("s1", ofTheClone);
+    world.run(10_000);
+    assertThat(tickets.show("s2", ticket)).isEmpty();
+    assertThat(world.log("s1").health().refuses()).isTrue();
+    assertThat(world.log("s1").health().trouble()).contains("'lumen control rebuild' to merge");
+
+    world.rebuild(new LogCall.Rebuild(null, false));
+    world.assertAllHave();
+    assertThat(tickets.show("s2", ticket)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  void aSkippedCopyOfAHigherGenerationDoesNotReplaceTheLogAtTheNextReboot() {
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    reboot();
+    reboot();
+    restoreAndSkip(images);
+    world.commit(1);
+
+    world.cutPower(ALL);
+    ALL.forEach(world::start);
+
+    world.assertAllHave(1L);
+  }
+
+  /** The two restores give their generations one number, and Raft's indexes and terms collide. */
+  @Test
+  void aMemberOfALostGenerationHasNoVoteInAnotherOfTheSameNumber() {
+    Map<String, SimulatedDisk> images = imagesWithout("r3");
+    images.remove("s1");
+    reboot();
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    tickets.revoke("ann").orThrow();
+    for (int i = 0; i < 20; i++) {
+      world.commit(-i);
+    }
+    world.run(100);
+    world.separate("r3", ALL);
+    world.cutPower(allBut("r3"));
+    world.restore(images);
+    images.keySet().forEach(world::start);
+    world.rebuild(SKIP_SILENT);
+    world.commit(1);
+
+    world.kill("r1");
+    world.heal();
+    world.assertLogIsDown();
+    world.start("r1");
+    world.restartOn("s1", new SimulatedDisk());
+    world.run(5_000);
+    world.assertAllHave(1L);
+    assertThat(tickets.show("s2", ticket)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  void afterARestoreFromBeforeTheGateTheDenialsWaitForIt() throws IOException {
+    world = LogWorld.beforeGate(1);
+    tickets = new SimulatedTickets(world, keys);
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    world.finish(FormatGate.pass(world.log("o1"))).orThrow();
+    tickets.revoke("ann").orThrow();
+    restoreAndSkip(images);
+    world.start("s1");
+    world.run(10_000);
+    assertThat(world.log("s1").health().trouble()).contains("lumen upgrade finish");
+
+    world.finish(FormatGate.pass(world.log("o1"))).orThrow();
+    world.assertAllHave();
+    assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
+  }
+
+  private static List<String> allBut(String id) {
+    return ALL.stream().filter(other -> !other.equals(id)).toList();
+  }
+
+  private Map<String, SimulatedDisk> imagesWithout(String id) {
+    world.run(500);
+    return world.backUp(allBut(id));
+  }
+
+  private void reboot() {
+    world.cutPower(MEMBERS);
+    MEMBERS.forEach(world::start);
+    world.run(5_000);
+  }
+
+  private void restoreAndSkip(Map<String, SimulatedDisk> images) {
+    world.run(500);
+    ALL.forEach(world::kill);
+    world.restore(images);
+    images.keySet().forEach(world::start);
+    world.assertLogIsDown();
+    world.rebuild(SKIP_SILENT);
+    world.run(2_000);
+  }
+}

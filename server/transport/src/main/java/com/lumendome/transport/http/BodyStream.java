@@ -1,0 +1,100 @@
+package com.lumendome.transport.http;
+
+import com.lumendome.transport.pacing.SendQueue;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
+
+/**
+ * Writes a response's body from a handler's thread. It blocks while the client is behind, so that a
+ * connection holds two pieces at most.
+ */
+public final class BodyStream extends OutputStream {
+  private static final int PIECE_BYTES = 256 << 10;
+  private static final int STALL_TIMEOUT_S = 30;
+
+  /** Fills all of a buffer, and keeps no hold on it. */
+  public interface Filler {
+    void fill(ByteBuffer buffer) throws IOException;
+  }
+
+  final Channel channel;
+  private final UnaryOperator<ByteBuf> framing;
+  private ChannelFuture previous;
+  private double bytesPerSecond = Double.POSITIVE_INFINITY;
+  private long nextAtNs = System.nanoTime();
+
+  /** {@code framing} turns a piece of the body into what is written. */
+  BodyStream(Channel channel, UnaryOperator<ByteBuf> framing) {
+    this.framing = framing;
+    this.channel = channel;
+    previous = channel.newSucceededFuture();
+  }
+
+  @Override
+  public void write(int oneByte) throws IOException {
+    write(new byte[] {(byte) oneByte});
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    send(ByteBuffer.wrap(Arrays.copyOfRange(bytes, offset, offset + length)));
+  }
+
+  /** Sends the remaining bytes without copying them, so they must never change. */
+  public void send(ByteBuffer bytes) throws IOException {
+    send(Unpooled.wrappedBuffer(bytes));
+  }
+
+  /** Has the bytes put straight into the buffer that goes to the socket. */
+  public void send(int length, Filler filler) throws IOException {
+    ByteBuf piece = PooledByteBufAllocator.DEFAULT.directBuffer(length);
+    try {
+      filler.fill(piece.nioBuffer(0, length));
+      send(piece.writerIndex(length).retain());
+    } finally {
+      piece.release();
+    }
+  }
+
+  void paceAt(double rate) {
+    bytesPerSecond = rate;
+  }
+
+  /** Releases the piece once it has been written. */
+  public void send(ByteBuf piece) throws IOException {
+    int burstBytes = Math.min(PIECE_BYTES, SendQueue.burstBytes(bytesPerSecond));
+    try {
+      while (piece.isReadable()) {
+        int bytes = Math.min(burstBytes, piece.readableBytes());
+        while (nextAtNs - System.nanoTime() > 0) {
+          LockSupport.parkNanos(nextAtNs - System.nanoTime());
+        }
+        nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
+        ChannelFuture before = previous;
+        previous =
+            channel.writeAndFlush(
+                new DefaultHttpContent(framing.apply(piece.readRetainedSlice(bytes))));
+        await(before);
+      }
+    } finally {
+      piece.release();
+    }
+  }
+
+  static void await(ChannelFuture written) throws IOException {
+    if (!written.awaitUninterruptibly(STALL_TIMEOUT_S, TimeUnit.SECONDS) || !written.isSuccess()) {
+      throw new IOException("the client has gone, or has stopped reading");
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** Sockets between nodes: dialing, listening and peer links. */
+@NullMarked
+package com.lumendome.transport.peers;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,271 @@
+package com.lumendome.edge.viewings;
+
+import com.lumendome.edge.viewings.archive.Ending;
+import com.lumendome.edge.viewings.archive.StallCause;
+import com.lumendome.edge.viewings.archive.Stretch;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Pose;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Report;
+import com.lumendome.protocol.ViewerMessage.Rest;
+import com.lumendome.protocol.ViewerMessage.Start;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Listens to one connection, on its network thread, and tells the {@link Viewings} what matters. A
+ * <em>stay</em> runs from a hello or a start until a rest, the report that answers a goodbye, or
+ * the connection's end.
+ */
+public final class ViewingTap {
+  /** As often as a player reports. */
+  private static final long ESTIMATE_US = 10_000_000;
+
+  /** A first report takes under a second, but 30 s at a site that is short of CPU. */
+  private static final long SKETCH_US = 5_000_000;
+
+  /** These end a connection that its player has no use for. */
+  private static final Set<Reason> NO_REFUSALS = Set.of(Reason.SUPERSEDED, Reason.IDLE);
+
+  private final Viewings viewings;
+  private final String viewer;
+  private final LongSupplier clockUs;
+
+  private Digest show;
+
+  private LongSupplier written = () -> 0;
+  private long recordedBytes;
+
+  // Of the last stay.
+  private StallJudge judge;
+  private Optional<StallCause> trouble = Optional.empty();
+
+  /** Null between stays. */
+  private @Nullable Stay stay;
+
+  /** A connection is one player's, so any other number is ignored. */
+  private @Nullable Long viewing;
+
+  private static final class Stay {
+    final Hello hello;
+    final long helloUs;
+    @Nullable PlayheadWatch watch;
+    @Nullable Bid bid;
+    @Nullable Report report;
+
+    /** Said, and yet to be answered with a last report. */
+    @Nullable Goodbye goodbye;
+
+    boolean justReported;
+    long estimateAtUs;
+    long sketchedUs;
+
+    Stay(Hello hello, long nowUs) {
+      this.hello = hello;
+      helloUs = nowUs;
+      estimateAtUs = nowUs;
+      sketchedUs = nowUs;
+    }
+
+    /** The hello stands for it until one has come. */
+    Bid lastBid() {
+      return bid == null
+          ? new Bid(1, false, hello.playhead(), hello.link(), 0, Pose.FRONT, List.of())
+          : bid;
+    }
+  }
+
+  ViewingTap(Viewings viewings, String viewer, Digest show, Hello hello, LongSupplier clockUs) {
+    this.viewings = viewings;
+    this.viewer = viewer;
+    this.show = show;
+    this.clockUs = clockUs;
+    begin(hello);
+  }
+
+  /** The count is of the messages that have been written on this connection. */
+  public void countBytesWith(LongSupplier count) {
+    written = count;
+  }
+
+  public void received(ViewerMessage message) {
+    if (stay == null) {
+      if (message instanceof Start(Hello hello)) {
+        begin(hello);
+      }
+    } else if (message instanceof Bid bid) {
+      follow(stay, bid);
+    } else if (message instanceof Report report
+        && (stay.bid != null || stay.hello.can(Ability.WAIT))) {
+      take(stay, report);
+    } else if (message instanceof Rest) {
+      end(Ending.MOVED, null);
+    }
+  }
+
+  public void told(Goodbye goodbye) {
+    if (stay != null && stay.bid == null && !NO_REFUSALS.contains(goodbye.reason())) {
+      viewings.refused(viewer, show, goodbye.cause());
+    }
+    if (stay != null && stay.bid != null && stay.hello.can(Ability.REPORT)) {
+      stay.goodbye = stay.goodbye == null ? goodbye : stay.goodbye;
+    } else {
+      end(Ending.of(goodbye.reason()), goodbye.cause());
+    }
+  }
+
+  public void fellBackTo(Digest sold) {
+    show = sold;
+    if (stay != null) {
+      judge = new StallJudge(viewings.insight(), show, stay.hello, stay.helloUs);
+    }
+  }
+
+  public void closed() {
+    boolean atEnd = stay != null && stay.report != null && stay.report.atEnd();
+    end(atEnd ? Ending.FINISHED : Ending.DISCONNECTED, null);
+  }
+
+  /** Those that no record has yet. */
+  long peekBytes() {
+    return written.getAsLong() - recordedBytes;
+  }
+
+  long takeBytes() {
+    long fresh = peekBytes();
+    recordedBytes += fresh;
+    return fresh;
+  }
+
+  StallCause stallCause() {
+    return judge.verdict();
+  }
+
+  Optional<StallCause> trouble() {
+    return trouble;
+  }
+
+  private void begin(Hello hello) {
+    judge = new StallJudge(viewings.insight(), show, hello, clockUs.getAsLong());
+    stay = hello.can(Ability.STANDBY) ? null : new Stay(hello, clockUs.getAsLong());
+  }
+
+  private void follow(Stay now, Bid bid) {
+    now.bid = bid;
+    long nowUs = clockUs.getAsLong();
+    judge.bid(bid, written.getAsLong(), nowUs);
+    if (now.watch == null) {
+      if (now.hello.need() != Hello.Need.NEWCOMER) {
+        viewings.countRescue();
+      }
+      now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
+      viewings.audience().plays(this, key(viewing));
+    }
+    now.watch.follow(bid.playhead(), nowUs);
+    if (now.justReported) {
+      // Part of the time since the last bid is in the report, and none may count twice.
+      now.justReported = false;
+      now.watch.take();
+    }
+    if (nowUs >= now.estimateAtUs && !now.hello.can(Ability.REPORT)) {
+      now.estimateAtUs = nowUs + ESTIMATE_US;
+      estimate(now, bid);
+    }
+    if (now.report == null
+        && now.hello.can(Ability.REPORT)
+        && nowUs - now.sketchedUs >= SKETCH_US) {
+      now.sketchedUs = nowUs;
+      Stretch seen = now.watch.peek();
+      viewings.sketch(
+          key(null), this, open -> open.sketch(this, now.hello, seen, bid), now.helloUs);
+    }
+  }
+
+  private void take(Stay now, Report report) {
+    if (viewing == null) {
+      viewing = report.viewing();
+      if (now.bid != null) {
+        viewings.audience().plays(this, key(viewing));
+      }
+    }
+    if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
+      now.report = report;
+      now.justReported = true;
+      judge.catchUp(now.lastBid(), clockUs.getAsLong());
+      viewings.report(key(viewing), this, report, now.lastBid());
+      viewings.dropSketch(this);
+      if (report.leaving() || now.goodbye != null) {
+        end(report.atEnd() ? Ending.FINISHED : Ending.LEFT, null);
+      }
+    }
+  }
+
+  /** A player that can report will tell some site of this time, so it is not counted twice. */
+  private void estimate(Stay now, Bid bid) {
+    PlayheadWatch watch = Objects.requireNonNull(now.watch);
+    if (now.hello.can(Ability.REPORT)) {
+      viewings.change(
+          key(null),
+          open -> {
+            open.markAsPiece(now.hello);
+            open.estimate(this, now.helloUs, watch, bid);
+          });
+    } else {
+      viewings.count(
+          key(null),
+          open -> {
+            open.markAsWhole();
+            return open.estimate(this, now.helloUs, watch, bid);
+          });
+    }
+  }
+
+  /** A goodbye that the site has said is the ending, whatever has followed it. */
+  private void end(Ending ending, @Nullable String cause) {
+    Goodbye said = stay == null ? null : stay.goodbye;
+    endAs(said == null ? ending : Ending.of(said.reason()), said == null ? cause : said.cause());
+  }
+
+  private void endAs(Ending ending, @Nullable String cause) {
+    Stay ended = stay;
+    stay = null;
+    viewings.audience().ends(this, ending);
+    viewings.dropSketch(this);
+    if (ended == null || (ended.bid == null && ended.report == null)) {
+      return;
+    }
+    long nowUs = clockUs.getAsLong();
+    judge.catchUp(ended.lastBid(), nowUs);
+    trouble = judge.trouble(nowUs);
+    if (ended.report == null) {
+      if (ending == Ending.MOVED
+          && ended.hello.can(Ability.REPORT)
+          && nowUs - ended.helloUs < SKETCH_US) {
+        return; // The next site will have all of it, but for these few bytes.
+      }
+      estimate(ended, ended.lastBid());
+    }
+    Stretch unreported =
+        ended.justReported ? Stretch.NOTHING : Objects.requireNonNull(ended.watch).take();
+    viewings.end(
+        key(ended.report == null ? null : viewing),
+        this,
+        ending,
+        cause,
+        unreported,
+        ended.lastBid());
+  }
+
+  private Viewings.Key key(@Nullable Long number) {
+    return new Viewings.Key(viewer, show, number);
+  }
+}

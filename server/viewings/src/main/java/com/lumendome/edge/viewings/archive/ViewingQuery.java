@@ -1,0 +1,96 @@
+package com.lumendome.edge.viewings.archive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.host.Json;
+import com.lumendome.host.TypedInput;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.Request;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Which records are wanted: those of the viewings that were under way at some time in a span.
+ *
+ * @param viewer empty for all
+ * @param show an id or a title; empty for all
+ * @param sinceMs since 1970, as is {@code untilMs}
+ */
+public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs) {
+  public static final String PATH = "/v1/viewings";
+
+  private static final String UNTITLED = "\"title\":\"\"";
+
+  public static ViewingQuery of(Request request) {
+    return new ViewingQuery(
+        request.query("viewer").orElse(""),
+        request.query("show").orElse(""),
+        timeMs(request, "since").orElse(0L),
+        timeMs(request, "until").orElse(Long.MAX_VALUE));
+  }
+
+  /** Milliseconds since 1970, or a time. The plus of its offset comes as a space unless escaped. */
+  private static Optional<Long> timeMs(Request request, String name) {
+    return request
+        .query(name)
+        .filter(text -> !text.isEmpty())
+        .map(
+            text -> {
+              try {
+                return Long.parseLong(text);
+              } catch (NumberFormatException e) {
+                return TypedInput.time(text.replaceFirst("(:[0-9.]+) (?=[0-9])", "$1+"))
+                    .toInstant()
+                    .toEpochMilli();
+              }
+            });
+  }
+
+  /** What to ask a site for. It answers with lines of JSON. */
+  public String target() {
+    return PATH
+        + ("?viewer=" + OperatorClient.escape(viewer))
+        + ("&show=" + OperatorClient.escape(show))
+        + ("&since=" + sinceMs + "&until=" + untilMs);
+  }
+
+  public ViewingQuery forShow(String other) {
+    return new ViewingQuery(viewer, other, sinceMs, untilMs);
+  }
+
+  public boolean matches(ViewingRecord record) {
+    return (viewer.isEmpty() || viewer.equals(record.viewer()))
+        && (show.isEmpty() || show.equalsIgnoreCase(record.cid()) || show.equals(record.title()))
+        && spans(record);
+  }
+
+  boolean spans(ViewingRecord record) {
+    return record.ts() >= sinceMs && record.started() <= untilMs;
+  }
+
+  /** The spans before and after this one in which these lines' viewings may have others. */
+  List<ViewingQuery> marginsFor(Collection<ViewingRecord> lines) {
+    if (lines.isEmpty()) {
+      return List.of();
+    }
+    long firstMs = lines.stream().mapToLong(ViewingRecord::started).min().orElseThrow();
+    long lastMs = lines.stream().mapToLong(ViewingRecord::ts).max().orElseThrow();
+    return Stream.of(
+            new ViewingQuery(viewer, show, firstMs - ViewingPieces.GAP_MS, sinceMs),
+            new ViewingQuery(viewer, show, untilMs, lastMs + ViewingPieces.GAP_MS))
+        .filter(margin -> margin.sinceMs < margin.untilMs)
+        .toList();
+  }
+
+  /** Rules most lines out without parsing them. An id may have been given in upper case. */
+  Predicate<String> mayMatch() {
+    String named = viewer.isEmpty() ? show : viewer;
+    String quoted = named.isEmpty() ? "" : new String(Json.write(named), UTF_8);
+    String asId = quoted.toLowerCase(Locale.ROOT);
+    return line -> line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED);
+  }
+}

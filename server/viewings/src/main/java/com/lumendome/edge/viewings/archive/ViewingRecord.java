@@ -1,0 +1,174 @@
+package com.lumendome.edge.viewings.archive;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.lumendome.host.Json;
+import com.lumendome.media.Digest;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One line of a site's records. The short names are CMCD's (CTA-5004), and times are in ms. A
+ * player that reports gives the figures of its whole viewing, at all sites. For any other the site
+ * estimates what it can of its own part, and leaves the rest null.
+ *
+ * @param ts when the site last heard of it, since 1970
+ * @param started when the player was opened, or else when it came here
+ * @param cid the show's id
+ * @param sid the viewing's number in hex, as in its head trace; null if the player did not report
+ * @param sn the number of the last report. Of the lines of one viewing, the highest is the whole
+ * @param msd start-up time
+ * @param bsa the number of stalls
+ * @param bsda their length in all
+ * @param lastStall when this site last heard of one
+ * @param qualityDb the mean PSNR in view, with a stall as 20 dB
+ * @param refusals how often this site had no room for it
+ * @param pt the last position in the show
+ * @param mtp the rate of the viewer's link, in kbps
+ * @param end an {@link Ending}'s word
+ * @param cause what the site told the player, if it ended the connection
+ * @param piece null unless a player that reports was gone before its first report here. It is then
+ *     {@link #FIRST} if the player came as a newcomer, or else {@link #LATER}
+ * @param came when this site began the line. It and the rest are absent before release 0.6.0
+ * @param bytes of the messages that this site has sent the viewer since then
+ * @param stalls those that this site has heard of
+ * @param trouble what was wrong when a connection last ended badly here
+ */
+public record ViewingRecord(
+    long ts,
+    long started,
+    String site,
+    String viewer,
+    String cid,
+    String title,
+    @Nullable String sid,
+    int sn,
+    @Nullable Integer msd,
+    int playedMs,
+    int bsa,
+    int bsda,
+    @Nullable Long lastStall,
+    @Nullable Double qualityDb,
+    @Nullable Integer moves,
+    int refusals,
+    int pt,
+    @Nullable Integer mtp,
+    String end,
+    @Nullable String cause,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String piece,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long came,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytes,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+        List<RecordedStall> stalls,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble) {
+  public static final String FIRST = "first";
+  public static final String LATER = "later";
+
+  /** {@code cause} is a {@link StallCause}'s word. */
+  public record Trouble(long at, String cause) {}
+
+  public ViewingRecord {
+    Json.requirePresent(site, viewer, cid, title, end);
+    Digest.parse(cid);
+    stalls = Objects.requireNonNullElse(stalls, List.of());
+  }
+
+  /** As it stands once the process that wrote it has gone. */
+  public ViewingRecord cutShort() {
+    return end.equals(Ending.WATCHING.word()) ? with(title, Ending.DISCONNECTED.word()) : this;
+  }
+
+  /** A site may have written it before it had heard its show's title. */
+  public ViewingRecord titled(Function<Digest, String> titles) {
+    return title.isEmpty() ? with(titles.apply(Digest.parse(cid)), end) : this;
+  }
+
+  private ViewingRecord with(String newTitle, String newEnd) {
+    return new ViewingRecord(
+        ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble);
+  }
+
+  /** The last line of a viewing, with the bytes and stalls of all its lines. */
+  ViewingRecord over(Collection<ViewingRecord> lines, List<Trouble> troubles) {
+    Long lastOfAll =
+        lines.stream()
+            .map(ViewingRecord::lastStall)
+            .filter(it -> it != null && bsa > 0)
+            .max(Long::compare)
+            .orElse(null);
+    return new ViewingRecord(
+        ts,
+        started,
+        site,
+        viewer,
+        cid,
+        title,
+        sid,
+        sn,
+        msd,
+        playedMs,
+        bsa,
+        bsda,
+        lastOfAll,
+        qualityDb,
+        moves,
+        refusals,
+        pt,
+        mtp,
+        end,
+        cause,
+        piece,
+        came,
+        bytesOf(lines),
+        StallHistory.of(lines, this, troubles),
+        trouble);
+  }
+
+  /** Null if none of them has a count. */
+  public static @Nullable Long bytesOf(Collection<ViewingRecord> records) {
+    return records.stream()
+        .map(ViewingRecord::bytes)
+        .filter(Objects::nonNull)
+        .reduce(Long::sum)
+        .orElse(null);
+  }
+
+  /** With a piece of the same viewing. The reports hold all that went before the last of them. */
+  ViewingRecord with(ViewingRecord part) {
+    boolean follows = part.started >= ts;
+    ViewingRecord last = follows ? part : this;
+    int played = Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
+    int refused = part.site.equals(site) ? refusals + part.refusals : last.refusals;
+    return new ViewingRecord(
+        last.ts,
+        started,
+        last.site,
+        viewer,
+        cid,
+        title,
+        sid,
+        sn,
+        msd,
+        played,
+        bsa,
+        bsda,
+        lastStall,
+        qualityDb,
+        moves,
+        refused,
+        last.pt,
+        mtp,
+        last.end,
+        last.cause,
+        null,
+        came,
+        bytesOf(List.of(this, part)),
+        stalls,
+        trouble);
+  }
+}
