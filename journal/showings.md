@@ -6,7 +6,7 @@
 
 - **One origin's clock is the showing's.** Sites already followed the origins' clocks for tickets, but ignored the time that a reading travels, which is up to 150 ms.
 - **Bounds, not averages.** Each exchange bounds an offset on both sides. `ClockOffset` keeps the tightest bounds, widens them by 200 parts in a million, and begins anew at a contradiction. A full buffer delays most beats, and one quick beat outweighs them all. The same class serves from origin to site and from site to player.
-- **The first exchange is lopsided.** It spans the whole dial: five trips before the site reads its clock, and one after. Its middle put a player a round trip ahead, which on [separate machines](peak.md) reached 0.2 s, and made a latecomer skip segments that would have come in time. While its upper bound is a dial's, a player takes a sixth of the span.
+- **The first exchange is lopsided.** It spans the whole dial: five trips before the site reads its clock, and one after. Its middle put a player a round trip ahead, which on [separate machines](peak.md) reached 0.2 s, and made a latecomer skip segments that would have come in time. While its upper bound is a dial's, a player takes a sixth of the span, and [never over 100 ms](bugs/second-dial-puts-viewer-ahead.md).
 - **No new exchange.** Beats already echo bids with both times, so the site adds only the start on its own clock.
 - **Small errors change the pace by 5%.** Further ahead than 250 ms, a player [holds its picture](bugs/showing-goes-back.md). Further behind it jumps, but only once the buffer reaches the others, since a slow link that seeks after each stall would never play.
 - **A showing never changes,** because its tickets hold its times, and those also decide how long keys and revocations are kept.

@@ -8,8 +8,11 @@
 
 **Fix.** `ClockLead` remembers which kind of exchange gave its upper bound.
 
-**What is not known.** The peak has not been played again, and ten of the 13 were never traced.
+**A second cause.** A player took a sixth of a dial for its way back, however slow the dial was. In that peak, dials to a live site took 0.8 to 2.2 s, as they do when a SYN is lost or a connection waits in a queue, and all of that is lost on the way there.
+In a test, a dial of 1.03 s put the viewer 167 ms ahead. A player now allows at most 100 ms for the way back of any exchange, so no delay can put it further than that ahead of its site's clock.
 
-**Cost.** None is known.
+**What is not known.** The peak has not been played again, so which cause each of the ten untraced viewers had is not known. A site's own clock may also be off.
 
-**Test.** `aSlowDialAtASiteThatDisagreesDoesNotPutTheViewerAheadOfIt`, in `ShowingClockTest`.
+**Cost.** A viewer whose round trip is over 200 ms plays behind the others, by half of the excess.
+
+**Tests.** `aSlowDialAtASiteThatDisagreesDoesNotPutTheViewerAheadOfIt` and `aDialThatIsSlowOnlyOnItsWayThereLeavesTheViewerUnderATenthOfASecondAhead`, in `ShowingClockTest`.

@@ -10,6 +10,12 @@ public final class ClockLead {
   /** The same from a bid to its echo. */
   static final int BID_TRIPS = 2;
 
+  /**
+   * A slow exchange may have lost all its time on the way there, so no more is allowed for the way
+   * back than a viewer may be ahead of a showing.
+   */
+  private static final long LONGEST_TRIP_US = 100_000;
+
   private final ClockOffset bounds = new ClockOffset();
 
   /** Of the exchange that gave the upper bound. The lower one is always one trip off. */
@@ -31,6 +37,6 @@ public final class ClockLead {
   }
 
   long likeliestUs() {
-    return bounds.leastUs() + (bounds.mostUs() - bounds.leastUs()) / trips;
+    return bounds.leastUs() + Math.min(LONGEST_TRIP_US, (bounds.mostUs() - bounds.leastUs()) / trips);
   }
 }

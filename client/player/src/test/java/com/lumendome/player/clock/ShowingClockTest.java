@@ -59,6 +59,19 @@ class ShowingClockTest {
     assertThat(rig.frame().positionUs()).isEqualTo(100_000);
   }
 
+  /** As when a SYN is lost, or the connection waits in a busy site's queue. */
+  @Test
+  void aDialThatIsSlowOnlyOnItsWayThereLeavesTheViewerUnderATenthOfASecondAhead() {
+    site.beating = false;
+    rig.nowUs = 1_030_000;
+    long heardUs = rig.nowUs - 5_000;
+    site.say(new Beat(heardUs, 0, heardUs, Standing.SEATED, false));
+    site.say(new ShowingStart(rig.nowUs + 200_000)).base(0, 10);
+
+    rig.runTo(1_330);
+    assertThat(rig.frame().positionUs() - 100_000).isEqualTo(95_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {150, 3_000})
   void aViewerWhoStalledCatchesUp(int stallMs) {
