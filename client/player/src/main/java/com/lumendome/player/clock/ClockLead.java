@@ -37,6 +37,7 @@ public final class ClockLead {
   }
 
   long likeliestUs() {
-    return bounds.leastUs() + Math.min(LONGEST_TRIP_US, (bounds.mostUs() - bounds.leastUs()) / trips);
+    return bounds.leastUs()
+        + Math.min(LONGEST_TRIP_US, (bounds.mostUs() - bounds.leastUs()) / trips);
   }
 }

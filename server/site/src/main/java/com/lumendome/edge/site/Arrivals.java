@@ -132,11 +132,8 @@ final class Arrivals {
     }
     if (place == null) {
       refuse(session, nowUs);
-      // To call all whom a shortage has kept out would bring that back at once.
-      if (draining || admission.isOverworked() || admission.isBehind()) {
-        if (need == Need.LAST_RESORT && !draining && !admission.isOverworked()) {
-          line.passedOver(nowUs);
-        }
+      // To call all whom a shortage of CPU has kept out would bring that back at once.
+      if (draining || admission.isOverworked()) {
         return;
       }
       if (held != null) {

@@ -48,7 +48,6 @@ final class WaitingLine {
   private int called;
   private double calledBaseRate;
   private long sweepAtUs = Long.MIN_VALUE;
-  private long soughtUntilUs = Long.MIN_VALUE;
 
   private static final class Waiter {
     final Session refused;
@@ -56,6 +55,9 @@ final class WaitingLine {
 
     /** Without a connection, it has given up after this. */
     long expectedByUs;
+
+    /** A free place is kept for it, which it may take before it is called. */
+    boolean isNext;
 
     long calledAtUs = NOT_CALLED;
 
@@ -84,11 +86,6 @@ final class WaitingLine {
     this.watch = watch;
   }
 
-  /** A viewer with nowhere to go was refused and not put in line. It will ask again soon. */
-  void passedOver(long nowUs) {
-    soughtUntilUs = nowUs + RELOAD_US;
-  }
-
   /** A viewer that is in line already keeps its position. */
   void join(Session refused, double baseRate, long nowUs) {
     if (line.size() < MAX || line.containsKey(refused.viewer)) {
@@ -101,10 +98,7 @@ final class WaitingLine {
     Waiter waiter = line.get(session.viewer);
     if (waiter != null && waiter.refused.inUse().equals(session)) {
       waiter.expectedByUs = Math.max(waiter.expectedByUs, nowUs + RELOAD_US);
-    } else if ((!line.isEmpty()
-            || nowUs < soughtUntilUs
-            || admission.isParted()
-            || wouldRefuseItAgain())
+    } else if ((!line.isEmpty() || admission.isParted() || wouldRefuseItAgain())
         && session.equals(roster.of(session.viewer))
         && session.place().ground != Ground.GUEST
         && !Roster.isSent(session)
@@ -170,7 +164,7 @@ final class WaitingLine {
     call(nowUs);
     Waiter own = line.get(viewer);
     return called == 0
-        || (own != null && own.calledAtUs != NOT_CALLED)
+        || (own != null && own.isNext)
         || admission.hasPlaces(called + 1, calledBaseRate + baseRate)
         || watch.anyInTrouble(watch.lateSitesOf(viewer));
   }
@@ -192,7 +186,7 @@ final class WaitingLine {
     }
   }
 
-  /** Calls as many as there are places for. */
+  /** Keeps the free places for the first in line, and calls them unless the site is behind. */
   private void call(long nowUs) {
     called = 0;
     calledBaseRate = 0;
@@ -208,6 +202,10 @@ final class WaitingLine {
       }
       called++;
       calledBaseRate += next.baseRate;
+      next.isNext = true;
+      if (admission.isBehind()) {
+        continue;
+      }
       Session standby = next.refused.inUse();
       if (next.calledAtUs == NOT_CALLED
           && !next.isAway

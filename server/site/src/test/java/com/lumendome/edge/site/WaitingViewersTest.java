@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WaitingViewersTest {
   private static final ShowingStart START = new ShowingStart(5_000_000);
 
-  private final SiteRig rig = new SiteRig(new Auction(), 1);
+  private SiteRig rig = new SiteRig(new Auction(), 1);
   private final List<Viewer> playing = new ArrayList<>();
 
   @BeforeEach
@@ -159,6 +159,44 @@ class WaitingViewersTest {
   }
 
   @Test
+  void aSiteThatIsBehindKeepsThatPlaceToo() {
+    fillAndFallBehind();
+    Viewer first = ask("first");
+    rig.site.closed(playing.getLast().session);
+    rig.run(4_900);
+
+    assertThat(isRefused(first)).isTrue();
+    assertThat(isRefused(ask("first"))).isTrue();
+    assertThat(isRefused(rig.join(playing.getLast().session.viewer, Need.NEWCOMER))).isFalse();
+  }
+
+  @Test
+  void aSiteThatIsBehindKeepsItsLineAndCallsOnlyOnceItHasCaughtUp() {
+    fillAndFallBehind();
+    Viewer first = ask("first");
+    ask("second");
+    leave(playing.getLast());
+    rig.run(3_000);
+    assertThat(first.got(YourTurn.class)).isEmpty();
+    assertThat(isRefused(ask("second"))).isTrue();
+
+    rig.fetched = (_, _) -> true;
+    playing.forEach(viewer -> viewer.startUs = rig.nowUs);
+    rig.run(1_000);
+    assertThat(first.got(YourTurn.class)).hasSize(1);
+  }
+
+  @Test
+  void theHeadOfItsLineNeedsNoCallToTakeAFreePlace() {
+    fillAndFallBehind();
+    ask("first");
+    leave(playing.getLast());
+    rig.run(3_000);
+
+    assertThat(isRefused(ask("first"))).isFalse();
+  }
+
+  @Test
   void aViewerWhoReloadsKeepsItsTurnInTheLine() {
     fill();
     Viewer first = ask("first");
@@ -247,6 +285,15 @@ class WaitingViewersTest {
   private void reachTheEnd(Viewer viewer) {
     viewer.paused = true;
     viewer.startUs = rig.nowUs - SiteRig.SEGMENTS * 1_000_000L;
+  }
+
+  /** Every viewer runs short, at a site so large that it is behind with one viewer fewer too. */
+  private void fillAndFallBehind() {
+    rig = new SiteRig(new Auction(), 3);
+    nameAbilities();
+    fill();
+    rig.fetched = (_, _) -> false;
+    rig.run(10_000);
   }
 
   private void leave(Viewer viewer) {
