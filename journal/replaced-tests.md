@@ -177,3 +177,9 @@ Two tests that are new in 0.7.0 were eased after they failed. `UntiledRivalIT` p
 | `shows_kit.py` | A copy that reads an extent's length | Stricter: a cut file counts as empty |
 
 The outside cases were not all played on 0.7.0, so more of them may need a copy.
+
+## Damaged folders
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `HeldCopiesTest.aShowOnSaleIsNotCheckedAtAStartAndAChmodOrALostFileStopsNoSale` | `aShowOnSaleIsNotCheckedAtAStartOrAfterAChmod`, `aShowThatLosesSharpTilesIsNamedAndSoldAlsoAfterAChmodAndAStart` | Split in two. A lost file now causes a check, on purpose, so only a sound show is held to one check. The patrol's steps are not counted |

@@ -30,7 +30,7 @@ Each sale also listed the folder and read the show's small files, and the catalo
 | | Requests by date, and dates after the storage's last one | **Chosen.** It is one small file, which buckets already had to announce a publish |
 | What an origin holds | Every listed name | Lost. A script for 0.6.1 that copies straight into a second origin's folder would sell half a show |
 | | Names of the first listing, and later ones once their lengths are checked | Built first, since it keeps nothing on disk. Lost: a second reader showed that a new origin would sell a copy that had broken off before its first start |
-| | Each name once its lengths are checked, noted on the origin's disk | **Chosen.** It goes by the name alone, so to overwrite a folder that has been checked is damage. 0.6.1's notes have the same names |
+| | Each name once its lengths are checked, noted on the origin's disk | **Chosen.** It first went by the name alone, which [sold half a copy](bugs/part-copy-over-served-folder-stays-on-sale.md). 0.6.1's notes have the same names |
 | Protecting a served folder | Make it read-only | Not built. Repairs and deletes would each have to undo it, and root ignores it |
 
 ## What it gains

@@ -12,6 +12,7 @@ import com.lumendome.origin.publishing.Unpublisher;
 import com.lumendome.origin.sales.ShowingOffice;
 import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.origin.storage.CheckedFolders;
+import com.lumendome.origin.storage.FolderPatrol;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.ShowList;
 import com.lumendome.origin.storage.ShowStorage;
@@ -158,6 +159,9 @@ public final class OriginServer {
     OriginServer server = new OriginServer(node, storage, access);
     ShowList shows = server.shows;
     server.watch.start();
+    if (!storage.isBucket()) {
+      node.own(new FolderPatrol(server.stored, server.threads)).start();
+    }
     node.readyUnless(() -> server.watch.notYetLooked().or(access::notYetUpgraded));
     FrontDoor door = new FrontDoor(node);
     node.loop().start(door.gossip(), GOSSIP_TICK_US);
@@ -323,10 +327,12 @@ public final class OriginServer {
     try {
       return threads.callHere(show, work);
     } catch (NoSuchFileException e) {
+      suspect(show, path);
       checkNotMoved(show);
       missing.increment();
       throw new HttpError(404, "this origin has no such show or segment");
     } catch (EOFException e) {
+      suspect(show, path);
       throw new BadInputException("a range is outside its pack", e);
     } catch (IOException e) {
       watch.readFailed(path, e);
@@ -334,9 +340,17 @@ public final class OriginServer {
     } catch (HttpError e) {
       if (e.status() == 503) {
         watch.readFailed(path, e);
+      } else {
+        suspect(show, path);
       }
       throw e;
     }
+  }
+
+  /** A file is missing, or shorter than its reader thought. */
+  private void suspect(String show, String path) {
+    String[] names = path.split("/", -1);
+    stored.checks().suspect(show, names.length > 2 ? Math.max(0, Integer.parseInt(names[1])) : 0);
   }
 
   private Response counted(List<Span> spans, Response response) {

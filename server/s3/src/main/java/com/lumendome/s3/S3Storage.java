@@ -123,8 +123,13 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   /** To list them all is slow, and {@code publish} sends the manifest last. */
   @Override
-  public OptionalInt shortSegment(String folder, int from) {
+  public OptionalInt shortSegment(String folder, int from, int count, int topLevel) {
     return OptionalInt.empty();
+  }
+
+  @Override
+  public String stamp(String folder) {
+    return "";
   }
 
   private List<String> names(String folder, String start) throws IOException {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The names of the folders that this origin has seen whole, and that have been there since. A
- * catalogue has millions of files, so each name is also an empty file on the origin's own disk, and
- * a start checks none of them again. Any thread may use it.
+ * catalogue has millions of files, so each name is also a file on the origin's own disk, and a
+ * start checks none of them again unless its stamp has changed. Any thread may use it.
  */
 public final class CheckedFolders {
   private static final Logger LOG = LoggerFactory.getLogger(CheckedFolders.class);
@@ -25,16 +26,28 @@ public final class CheckedFolders {
   /** Lies among the notes until the next listing, all of which then counts as checked. */
   private static final String ADOPT = "adopt";
 
-  private final Set<String> names = ConcurrentHashMap.newKeySet();
+  /** Begins a note that holds a stamp. Those of earlier releases hold something else. */
+  private static final String STAMPED = "stamp ";
+
+  /** Each folder's note. */
+  private final Map<String, String> names = new ConcurrentHashMap<>();
+
   private final Path notes;
   private final AtomicBoolean adopts;
 
   CheckedFolders(Path ownFolder) {
     notes = ownFolder.resolve(NOTES);
     adopts = new AtomicBoolean(Files.exists(notes.resolve(ADOPT)));
-    names.addAll(
-        StoredCopy.among(
-            List.of(Objects.requireNonNullElse(notes.toFile().list(), new String[0]))));
+    StoredCopy.among(List.of(Objects.requireNonNullElse(notes.toFile().list(), new String[0])))
+        .forEach(folder -> names.put(folder, read(folder)));
+  }
+
+  private String read(String folder) {
+    try {
+      return Files.readString(notes.resolve(folder));
+    } catch (IOException checkItAgain) {
+      return STAMPED;
+    }
   }
 
   /**
@@ -56,14 +69,33 @@ public final class CheckedFolders {
   }
 
   boolean contains(String folder) {
-    return names.contains(folder);
+    return names.containsKey(folder);
+  }
+
+  /** A note without a stamp takes this one, or an upgrade would check a whole catalogue. */
+  boolean hasStamp(String folder, String stamp) {
+    if (!names.getOrDefault(folder, STAMPED).startsWith(STAMPED)) {
+      add(folder, stamp);
+    }
+    return (STAMPED + stamp).equals(names.get(folder));
+  }
+
+  void add(String folder, String stamp) {
+    write(folder, STAMPED + stamp);
+  }
+
+  /** Takes a folder on trust. */
+  void adopt(String folder) {
+    if (!contains(folder)) {
+      write(folder, "");
+    }
   }
 
   /** Not synced, since a note that is lost costs only another check. */
-  void add(String folder) {
+  private void write(String folder, String note) {
     try {
-      if (names.add(folder)) {
-        Files.write(Files.createDirectories(notes).resolve(folder), new byte[0]);
+      if (!note.equals(names.put(folder, note))) {
+        Files.writeString(Files.createDirectories(notes).resolve(folder), note);
       }
     } catch (IOException e) {
       LOG.warn("show {} will be checked again at the next start: {}", folder, Causes.describe(e));
@@ -71,16 +103,16 @@ public final class CheckedFolders {
   }
 
   void remove(String folder) {
-    if (names.remove(folder)) {
+    if (names.remove(folder) != null) {
       notes.resolve(folder).toFile().delete();
     }
   }
 
   void keepOnly(Set<String> folders) {
     if (adopts.getAndSet(false)) {
-      folders.forEach(this::add);
+      folders.forEach(this::adopt);
       notes.resolve(ADOPT).toFile().delete();
     }
-    names.stream().filter(folder -> !folders.contains(folder)).forEach(this::remove);
+    names.keySet().stream().filter(folder -> !folders.contains(folder)).forEach(this::remove);
   }
 }

@@ -5,7 +5,6 @@ import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.storage.ShowStorage.OpenRange;
 import com.lumendome.origin.storage.ShowStorage.Span;
@@ -121,21 +120,27 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
-  public OptionalInt shortSegment(String folder, int from) throws IOException {
+  public OptionalInt shortSegment(String folder, int from, int count, int topLevel)
+      throws IOException {
     ShowFolder show = new ShowFolder(path.resolve(folder));
     int segments = show.readCatalog().manifest().segments();
-    for (int i = 0; i < segments; i++) {
-      if (isShort(show, (from + i) % segments)) {
+    for (int i = 0; i < Math.min(count, segments); i++) {
+      if (isShort(show, (from + i) % segments, topLevel)) {
         return OptionalInt.of((from + i) % segments);
       }
     }
     return OptionalInt.empty();
   }
 
-  private static boolean isShort(ShowFolder show, int segment) throws IOException {
+  @Override
+  public String stamp(String folder) throws IOException {
+    return Files.getAttribute(path.resolve(folder), "unix:ctime").toString();
+  }
+
+  private static boolean isShort(ShowFolder show, int segment, int topLevel) throws IOException {
     try {
       SegmentIndex index = show.readIndex(segment);
-      for (int level = 0; level < Grid.LEVELS; level++) {
+      for (int level = 0; level <= topLevel; level++) {
         if (Files.size(show.pack(segment, level)) != index.packBytes(level)) {
           return true;
         }

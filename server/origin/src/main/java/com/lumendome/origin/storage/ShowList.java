@@ -82,7 +82,7 @@ public final class ShowList {
     return notOnSale();
   }
 
-  /** Those that are stored, and neither on sale nor about to be deleted. */
+  /** Those that are stored, and neither sound and on sale nor about to be deleted. */
   private List<UnfinishedShow> notOnSale() {
     List<UnfinishedShow> unfinished = new ArrayList<>();
     stored
@@ -91,7 +91,8 @@ public final class ShowList {
             (folder, reading) -> {
               ShowEntry show = stored.catalogue().listing(StoredCopy.idOf(folder));
               boolean whole = reading.whole() != null;
-              if ((whole && show.sellable()) || reading.equals(Reading.WITHDRAWN)) {
+              boolean flawed = UnfinishedShow.LACKS_SHARP_TILES.equals(reading.damage());
+              if ((whole && show.sellable() && !flawed) || reading.equals(Reading.WITHDRAWN)) {
                 return;
               }
               unfinished.add(
@@ -104,7 +105,9 @@ public final class ShowList {
                           ? UnfinishedShow.WAITS_FOR_H264
                           : reading.damage(),
                       whole,
-                      whole && (show.unpublished() || !stored.isRequested(folder))));
+                      whole
+                          && !show.sellable()
+                          && (show.unpublished() || !stored.isRequested(folder))));
             });
     return unfinished;
   }

@@ -49,8 +49,13 @@ public interface ShowStorage {
    * what is in the files.
    *
    * @param from where to begin, which is best the last answer
+   * @param count of how many segments at most, going on from the last to the first
+   * @param topLevel the packs above it are left out
    */
-  OptionalInt shortSegment(String folder, int from) throws IOException;
+  OptionalInt shortSegment(String folder, int from, int count, int topLevel) throws IOException;
+
+  /** One line, which changes if the folder is replaced, or gains or loses a segment. */
+  String stamp(String folder) throws IOException;
 
   /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
   OpenRange open(String path, String rangeHeader) throws IOException;

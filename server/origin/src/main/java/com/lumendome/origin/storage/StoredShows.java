@@ -46,7 +46,7 @@ public final class StoredShows {
   /**
    * The last look at a folder.
    *
-   * @param whole absent if the copy is unfinished, damaged or unread
+   * @param whole absent if the copy is unfinished, unread, or too damaged to be sold
    * @param damage why it is damaged or unread
    * @param failed whether that is the storage's fault, and may pass
    */
@@ -77,11 +77,8 @@ public final class StoredShows {
   /** The reads that have not ended, with what is known so far. None is begun twice. */
   private final Map<String, Reading> underWay = new ConcurrentHashMap<>();
 
-  /** One that loses a file after its check stays on sale. */
   private final CheckedFolders checked;
-
-  /** Where each other folder's check stopped. */
-  private final Map<String, Integer> shortAt = new ConcurrentHashMap<>();
+  private final FolderChecks checks;
 
   /** The folders of the last listing, by their show's id. */
   private volatile Map<String, List<String>> listed = Map.of();
@@ -96,6 +93,7 @@ public final class StoredShows {
       FailingParts parts) {
     this.storage = storage;
     checked = new CheckedFolders(ownFolder);
+    checks = new FolderChecks(storage, checked);
     this.threads = threads;
     this.log = log;
     this.informed = informed;
@@ -104,6 +102,15 @@ public final class StoredShows {
 
   public ShowCatalogue catalogue() {
     return log.part(ShowCatalogue.KIND);
+  }
+
+  public FolderChecks checks() {
+    return checks;
+  }
+
+  /** Whether the last look at a folder has ended, and found a copy that may be sold. */
+  boolean isPlayable(String folder) {
+    return reading(folder).filter(last -> last.whole != null && !last.failed).isPresent();
   }
 
   /** Whether the catalogue may be acted on. */
@@ -140,7 +147,7 @@ public final class StoredShows {
             || checked.contains(folder)
             || (last != null
                 && UnfinishedShow.BEING_CHECKED.equals(last.damage)
-                && !shortAt.containsKey(folder));
+                && !checks.hasGap(folder));
     return foldersOf(show.id()).contains(folder)
         && (last == null ? trusted : last.whole != null || (last.failed && trusted));
   }
@@ -169,7 +176,7 @@ public final class StoredShows {
     checked.keepOnly(folders);
     if (storage.isBucket()) {
       // Its shows count as whole, also once they are moved to a folder.
-      folders.forEach(checked::add);
+      folders.forEach(checked::adopt);
     }
     listed = StoredCopy.among(names).stream().collect(Collectors.groupingBy(StoredCopy::idOf));
     readings.keySet().stream().filter(folder -> !folders.contains(folder)).forEach(this::forget);
@@ -177,15 +184,16 @@ public final class StoredShows {
   }
 
   /**
-   * Lists the storage, and reads each copy that is not known to be whole and on sale, and those of
-   * the shows that {@code again} accepts.
+   * Lists the storage, and reads each copy that is not known to be whole and on sale, or may have
+   * changed, and those of the shows that {@code again} accepts.
    */
   synchronized List<String> look(Predicate<ShowEntry> again) throws IOException {
     List<String> names = list();
+    Predicate<String> isWanted = folder -> !isSettled(folder) || again.test(entryOf(folder));
     StoredCopy.among(names).stream()
         .filter(folder -> !underWay.containsKey(folder))
-        .filter(folder -> !isSettled(folder) || again.test(entryOf(folder)))
-        .gather(Gatherers.mapConcurrent(AT_ONCE, this::read))
+        .filter(folder -> !storage.isBucket() || isWanted.test(folder))
+        .gather(Gatherers.mapConcurrent(AT_ONCE, folder -> read(folder, isWanted.test(folder))))
         .forEach(_ -> {});
     return names;
   }
@@ -193,8 +201,7 @@ public final class StoredShows {
   public void forget(String folder) {
     readings.remove(folder);
     requests.remove(folder);
-    checked.remove(folder);
-    shortAt.remove(folder);
+    checks.forget(folder);
     parts.works(part(folder));
   }
 
@@ -256,7 +263,7 @@ public final class StoredShows {
   }
 
   /** A read that outlasts the wait still counts when it ends. */
-  private String read(String folder) {
+  private String read(String folder, boolean evenIfUnchanged) {
     Reading last = readings.getOrDefault(folder, Reading.notWhole("", null, null));
     try {
       threads.call(
@@ -264,7 +271,7 @@ public final class StoredShows {
           () -> {
             underWay.put(folder, Reading.notWhole(last.title, last.date, null));
             try {
-              return keep(folder, readNow(folder));
+              return evenIfUnchanged || checks.isDue(folder) ? keep(folder, readNow(folder)) : last;
             } finally {
               underWay.remove(folder);
             }
@@ -298,7 +305,8 @@ public final class StoredShows {
     } else {
       parts.fails(
           part(folder),
-          (reading.failed ? "" : "it is damaged, and is not listed: ") + reading.damage);
+          (reading.failed || reading.whole != null ? "" : "it is damaged, and is not listed: ")
+              + reading.damage);
     }
     return reading;
   }
@@ -311,6 +319,8 @@ public final class StoredShows {
     if (show.unpublished() && copy.isWithdrawn(show)) {
       return Reading.WITHDRAWN;
     }
+    // While a show is not on sale, its publisher may still be at work.
+    String lack = show.sellable() ? "it lacks files, or parts of them" : null;
     try {
       Manifest manifest = copy.manifest();
       if (date == null) {
@@ -325,8 +335,9 @@ public final class StoredShows {
                   ? new Reading(
                       manifest.title(), date, now.whole, UnfinishedShow.BEING_CHECKED, true)
                   : now);
-      if (!isWhole(folder)) {
-        return Reading.notWhole(manifest.title(), date, null);
+      FolderChecks.Verdict verdict = checks.check(folder);
+      if (verdict == FolderChecks.Verdict.UNFIT) {
+        return Reading.notWhole(manifest.title(), date, lack);
       }
       Copy whole = copy.describe(manifest, date);
       if (label.orElseThrow().requested() && !show.knows(date)) {
@@ -336,21 +347,13 @@ public final class StoredShows {
       } else {
         requests.remove(folder);
       }
-      return new Reading(manifest.title(), date, whole, null, false);
+      String flaw = verdict == FolderChecks.Verdict.WHOLE ? null : UnfinishedShow.LACKS_SHARP_TILES;
+      return new Reading(manifest.title(), date, whole, flaw, false);
     } catch (NoSuchFileException unfinished) {
-      return Reading.notWhole(copy.title(), date, null);
+      return Reading.notWhole(copy.title(), date, lack);
     } catch (BadInputException e) {
       return Reading.notWhole(copy.title(), date, Causes.describe(e));
     }
-  }
-
-  private boolean isWhole(String folder) throws IOException {
-    if (!checked.contains(folder)) {
-      storage
-          .shortSegment(folder, shortAt.getOrDefault(folder, 0))
-          .ifPresentOrElse(segment -> shortAt.put(folder, segment), () -> checked.add(folder));
-    }
-    return checked.contains(folder);
   }
 
   private static String part(String folder) {

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stored copy that is not on sale: what a publish that is under way, or was interrupted, has
- * written so far, a copy that nobody has committed, or one that cannot be read.
+ * written so far, a copy that nobody has committed, or one that cannot be read. Also one that is
+ * sold though it {@link #LACKS_SHARP_TILES}.
  *
  * @param id empty while the show is still being made, since its id is a digest of all of it
  * @param title empty if nobody can read it
@@ -30,6 +31,10 @@ public record UnfinishedShow(
 
   /** The damage of an AV1 show that came before its twin. */
   public static final String WAITS_FOR_H264 = "it waits for its twin in H.264";
+
+  /** The damage of a show that stays on sale. */
+  public static final String LACKS_SHARP_TILES =
+      "it lacks some sharp tiles, and plays without them";
 
   public UnfinishedShow(String id, String title) {
     this(id, title, null, null, null, null, null);
@@ -56,6 +61,9 @@ public record UnfinishedShow(
     if (Boolean.TRUE.equals(heldBack)) {
       return "kept off sale in %s, since no command has committed it. Put it on sale with '%s', or delete it with 'unpublish'"
           .formatted(place, keep);
+    }
+    if (LACKS_SHARP_TILES.equals(damage)) {
+      return "damaged in %s, where %s. Publish it again to repair it".formatted(place, damage);
     }
     if (Boolean.TRUE.equals(whole)) {
       return "in %s, and waits for the control log".formatted(place);

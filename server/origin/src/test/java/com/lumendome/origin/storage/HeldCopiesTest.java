@@ -11,11 +11,13 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.origin.OriginRig;
+import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.state.MemoryLog;
 import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +25,11 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -168,12 +172,11 @@ class HeldCopiesTest {
   }
 
   @Test
-  void aShowOnSaleIsNotCheckedAtAStartAndAChmodOrALostFileStopsNoSale() throws IOException {
+  void aShowOnSaleIsNotCheckedAtAStartOrAfterAChmod() throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
       Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
       rig.start("origin1", watched(rig.shows));
       rig.sell("origin1", "encore");
-      Files.delete(show.resolve("1/5.pack"));
       Files.setPosixFilePermissions(
           show.resolve("manifest"), Files.getPosixFilePermissions(show.resolve("manifest")));
       assertThat(rig.origins.shows()).hasSize(1);
@@ -186,6 +189,114 @@ class HeldCopiesTest {
       rig.sell("origin1", "encore");
       assertThat(checks).hasValue(1);
     }
+  }
+
+  @Test
+  void aShowThatLosesSharpTilesIsNamedAndSoldAlsoAfterAChmodAndAStart() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
+      rig.start("origin1");
+      rig.sell("origin1", "encore");
+      Files.delete(show.resolve("1/5.pack"));
+      await().atMost(OriginRig.WAIT).until(() -> notices(rig).contains("lacks some sharp tiles"));
+      for (Path each : List.of(show, show.resolve("manifest"))) {
+        Files.setPosixFilePermissions(each, Files.getPosixFilePermissions(each));
+      }
+      assertThat(rig.origins.shows()).hasSize(1);
+      rig.sell("origin1", "encore");
+
+      rig.stop("origin1");
+      rig.start("origin1");
+      assertThat(notices(rig)).contains("lacks some sharp tiles");
+      assertThat(rig.origins.shows()).hasSize(1);
+      rig.sell("origin1", "encore");
+
+      // Worse damage, further on, must not hide behind the first.
+      Files.delete(show.resolve("0/0.pack"));
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") != null);
+
+      OriginRig.publish(rig.shows, "encore", 1);
+      assertThat(notices(rig)).isEmpty();
+      rig.sell("origin1", "encore");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServedFolderThatIsReplacedByAPartOfItselfLeavesTheSale(boolean whileDown)
+      throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
+      rig.start("origin1");
+      rig.sell("origin1", "encore");
+      if (whileDown) {
+        rig.stop("origin1");
+      }
+      Path backup = Files.createDirectory(folder.resolve("backup"));
+      PathUtils.copyDirectory(show, backup, StandardCopyOption.COPY_ATTRIBUTES);
+      Path last = Files.move(backup.resolve("1"), folder.resolve("last"));
+      Folders.delete(Files.move(show, folder.resolve("old")));
+      Files.move(backup, show);
+      if (whileDown) {
+        rig.start("origin1");
+      } else {
+        rig.origins.shows();
+      }
+
+      assertThat(rig.refusal("origin1", "encore")).hasMessageContaining("lacks");
+      assertThat(notices(rig)).contains("lacks files", "Publish it again");
+
+      Files.move(last, show.resolve("1"));
+      assertThat(notices(rig)).isEmpty();
+      rig.sell("origin1", "encore");
+    }
+  }
+
+  /** Nobody asks for the file or for a list, and no stamp changes. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1/0.pack", "1/index", "catalog", "manifest"})
+  void soDoesOneThatACopyInPlaceLeavesWithAShortFile(String file) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      Path show = rig.shows.resolve(OriginRig.publish(rig.shows, "encore", 1));
+      rig.start("origin1");
+      rig.sell("origin1", "encore");
+
+      Files.write(show.resolve(file), Arrays.copyOf(Files.readAllBytes(show.resolve(file)), 10));
+
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") != null);
+      assertThat(notices(rig)).contains("damaged");
+    }
+  }
+
+  @Test
+  void aReadThatMissesAFileDoesNotWaitForThePatrol() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start(
+          "origin1",
+          OriginRig.watched(
+              rig.shows,
+              (call, arguments) -> {
+                if (call.equals("shortSegment")
+                    && arguments.contains(FolderPatrol.SEGMENTS_A_STEP)) {
+                  throw new HttpError(503, "the patrol is held up");
+                }
+              }));
+      rig.sell("origin1", "encore");
+      Files.delete(rig.shows.resolve(id + "/1/index"));
+
+      String index = OriginServer.SHOWS_PATH + "/" + id + "/1/index";
+      assertThatThrownBy(() -> rig.operator.get("origin1", index, String.class))
+          .isInstanceOf(HttpError.class);
+
+      assertThat(rig.origins.shows()).isEmpty();
+    }
+  }
+
+  private static String notices(OriginRig rig) {
+    return rig.origins.unfinished().unfinished().stream()
+        .map(it -> it.notice("here"))
+        .collect(Collectors.joining());
   }
 
   @Test
@@ -298,8 +409,8 @@ class HeldCopiesTest {
   private ShowStorage watched(Path shows) {
     return OriginRig.watched(
         shows,
-        (call, _) -> {
-          if (call.equals("shortSegment")) {
+        (call, arguments) -> {
+          if (call.equals("shortSegment") && arguments.contains(FolderChecks.EVERY_SEGMENT)) {
             checks.incrementAndGet();
             checkEnds.join();
           }

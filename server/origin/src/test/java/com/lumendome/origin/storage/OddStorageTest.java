@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.node.Node;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginRig;
@@ -141,7 +142,8 @@ class OddStorageTest {
           return goes;
         });
 
-    assertThat(storage.shortSegment(show.toString(), 0)).isEmpty();
+    assertThat(storage.shortSegment(show.toString(), 0, FolderChecks.EVERY_SEGMENT, Grid.TOP_LEVEL))
+        .isEmpty();
     storage.remove(show.toString(), _ -> true);
     assertThat(storage.names("")).containsOnly(".lock", ".unpublished");
   }
