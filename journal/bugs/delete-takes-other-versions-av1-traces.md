@@ -8,6 +8,11 @@
 
 **First fix.** Nothing recorded which H.264 id a chunk's ticket had named, so a twin of several versions was kept and named, with status 3. That was only a warning.
 
-**Fix.** A site saves a trace under the show that the ticket was sold for, in whichever codec it is played. A version's delete then takes exactly its viewers. The warning is left for chunks that lie under a shared twin's own id, as earlier releases saved them: nothing can tell whose those are.
+**Fix.** A site saves a trace under the show that the ticket was sold for, in whichever codec it is played. A version's delete then takes exactly its viewers.
 
-**Tests.** `UploadsAndDeletesTest.theTraceOfAViewerWhoPlaysATwinIsSavedUnderTheTicketsShow`, `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.
+**What that left.** Chunks that earlier releases saved under a shared twin's own id stayed for good, even once both versions were deleted. And a twin with no chunks was deleted with either version, which took the viewer's viewing records of the other, and would have kept a backup's chunks from returning.
+
+Now a shared twin is deleted with the last of its versions, and never before. The control log says which are deleted: for a viewer by its bans, and for a show by a generation that the log itself decided, since a delete by 0.6.1 may have been followed by more such chunks. Until then the command names the versions that are left. A viewing record has the ticket's show in `sold`, so new records go with their own version at once.
+An AV1 show that 0.6.1 parted from its twin cannot be told from one that stood alone, and so goes only by its own id or by the title.
+
+**Tests.** `WholeFilmTest.aSharedTwinsOldTracesGoWithItsLastVersion`, `WholeFilmTest.aViewersDeleteOfOneVersionSparesAndNamesItsOldViewingOfASharedTwin`, `ViewingsTest.aDeleteOfOneVersionTakesOnlyItsOwnViewingsOfASharedTwin`, `UploadsAndDeletesTest.theTraceOfAViewerWhoPlaysATwinIsSavedUnderTheTicketsShow`, `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.

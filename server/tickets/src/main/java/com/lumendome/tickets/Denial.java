@@ -20,7 +20,7 @@ public final class Denial extends RuntimeException {
   private final Kind kind;
   private final long serial;
   private Duration untilOpen = Duration.ZERO;
-  private final transient @Nullable Ticket ticket;
+  private transient @Nullable Ticket ticket;
 
   public Denial(Kind kind, String cause) {
     this(kind, cause, null);
@@ -46,6 +46,12 @@ public final class Denial extends RuntimeException {
   /** Whose it is. Anybody could have made up a ticket for which this is empty. */
   public Optional<Ticket> ticket() {
     return Optional.ofNullable(ticket);
+  }
+
+  /** It names the ticket as it was sold, whichever codec was asked for. */
+  Denial of(Ticket sold) {
+    ticket = sold;
+    return this;
   }
 
   static Denial early(String cause, Ticket ticket, Duration untilOpen) {

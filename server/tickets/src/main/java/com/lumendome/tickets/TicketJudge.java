@@ -93,7 +93,7 @@ public record TicketJudge(
                         : Optional.of(first))
             .or(() -> untimely(admitted));
     if (objection.isPresent()) {
-      throw objection.get();
+      throw objection.get().of(admitted.sold);
     }
     return admitted;
   }
@@ -189,12 +189,12 @@ public record TicketJudge(
         String secret =
             secret(ticket)
                 .orElseThrow(
-                    () -> new Denial(Kind.SITE, "this site cannot check passes yet", ticket));
+                    () -> new Denial(Kind.SITE, "this site cannot check passes yet", sold));
         if (!pass.get().isSealedWith(secret)) {
           throw new BadInputException("the pass's signature is wrong");
         }
       } else if (tickets.isForPassesOnly(ticket.keyId())) {
-        throw new Denial(Kind.TICKET, "the ticket's key is retired", ticket);
+        throw new Denial(Kind.TICKET, "the ticket's key is retired", sold);
       }
       return new Admitted(
           ticket,

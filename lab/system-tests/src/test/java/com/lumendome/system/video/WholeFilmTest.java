@@ -33,6 +33,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,6 +214,38 @@ class WholeFilmTest {
     assertThat(club.lumen(0, "traces delete", "--show", av1)).contains("Deleted 1 chunks");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSharedTwinsOldTracesGoWithItsLastVersion(boolean ofOneViewer) throws IOException {
+    String second = store(3, VideoCodec.H264);
+    String third = store(4, VideoCodec.H264);
+    club.start("traces1", "traces2", "traces3");
+    RestoredCrowdMapsTest.save(club, Digest.parse(av1), "ann", 0);
+    RestoredCrowdMapsTest.save(club, Digest.parse(av1), "bob", 0);
+    BiFunction<Integer, String, String> delete =
+        (status, id) ->
+            ofOneViewer
+                ? club.lumen(status, "traces delete", "--viewer=ann", "--show", id)
+                : club.lumen(status, "traces delete", "--show", id);
+
+    assertThat(delete.apply(3, h264)).contains(second, third).doesNotContain("Deleted 1");
+    assertThat(delete.apply(3, third)).contains(second).doesNotContain(h264, "Deleted 1");
+    assertThat(delete.apply(0, second))
+        .containsPattern("Deleted %s chunks of .*show %s".formatted(ofOneViewer ? 1 : 2, av1));
+  }
+
+  @Test
+  void aViewersDeleteOfOneVersionSparesAndNamesItsOldViewingOfASharedTwin() throws IOException {
+    String second = store(3, VideoCodec.H264);
+    recordOldViewingOfTheTwin();
+
+    assertThat(club.lumen(3, "traces delete", "--viewer=ann", "--show", h264)).contains(second);
+    assertThat(club.lumen(0, "viewings", "--json", "--show", second)).contains("ann");
+    club.lumen(0, "traces delete", "--viewer=bob", "--show", h264);
+    club.lumen(0, "traces delete", "--viewer=ann", "--show", second);
+    soon(() -> assertThat(club.lumen(0, "viewings", "--json")).doesNotContain("ann"));
+  }
+
   @Test
   void aDeleteStillTakesTheTwinOfAFilmThatWasRetagged() throws IOException {
     club.lumen(0, "unpublish", av1);
@@ -239,6 +272,16 @@ class WholeFilmTest {
 
   @Test
   void theTwinsViewingsAreFoundByTheIdOrItsFirstDigitsAndJsonHasAllDays() throws IOException {
+    recordOldViewingOfTheTwin();
+
+    for (String show : List.of(h264, h264.substring(0, 8), av1.substring(0, 8))) {
+      assertThat(club.lumen(0, "viewings", "--json", "--since=7d", "--show", show))
+          .containsOnlyOnce("ann");
+    }
+    assertThat(club.lumen(0, "viewings", "--json")).contains("ann");
+  }
+
+  private void recordOldViewingOfTheTwin() throws IOException {
     Instant then = Instant.now().minus(Duration.ofDays(3));
     ViewingRecord viewing =
         new ViewingRecord(
@@ -266,6 +309,7 @@ class WholeFilmTest {
             null,
             null,
             List.of(),
+            null,
             null);
     Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(
@@ -274,11 +318,6 @@ class WholeFilmTest {
     club.start("traces1", "traces2", "traces3", "s1");
 
     soon(() -> assertThat(club.lumen(0, "viewings", "--viewer=ann")).contains("encore"));
-    for (String show : List.of(h264, h264.substring(0, 8), av1.substring(0, 8))) {
-      assertThat(club.lumen(0, "viewings", "--json", "--since=7d", "--show", show))
-          .containsOnlyOnce("ann");
-    }
-    assertThat(club.lumen(0, "viewings", "--json")).contains("ann");
   }
 
   /** A synthetic show stands in, of which only the catalogue thinks that it is a film. */

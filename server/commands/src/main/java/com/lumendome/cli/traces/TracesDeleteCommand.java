@@ -6,14 +6,22 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.viewings.RemovedSites;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.edge.viewings.archive.FoundViewings;
+import com.lumendome.edge.viewings.archive.ViewingQuery;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.state.catalogue.NamedShows;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.map.KnownMap;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URLEncoder;
@@ -75,13 +83,7 @@ final class TracesDeleteCommand implements Callable<Integer> {
             : new RemovedSites(map).describe();
     try (TraceClient client = new TraceClient(cluster)) {
       if (show != null) {
-        for (String id : ids(cluster, client, show)) {
-          if (viewer == null) {
-            reportShow(client.deleteShow(id), id);
-          } else {
-            delete(client, new DeleteRequest(viewer, id), "show " + id);
-          }
-        }
+        deleteNamed(cluster, client, show);
       } else if (viewer != null) {
         delete(client, new DeleteRequest(viewer, null), "all shows");
       }
@@ -110,32 +112,90 @@ final class TracesDeleteCommand implements Callable<Integer> {
   }
 
   /** Traces outlast their show, so an id is deleted even if the catalogue does not know it. */
-  private Set<String> ids(ClusterFile cluster, TraceClient stores, String idOrTitle)
+  private void deleteNamed(ClusterFile cluster, TraceClient stores, String idOrTitle)
       throws IOException {
     Set<String> held = stores.shows();
     String asId = idOrTitle.toLowerCase(Locale.ROOT);
     try (ControlClient log = new ControlClient(cluster)) {
       CatalogueClient catalogue = new CatalogueClient(log);
-      Set<String> ids = new TreeSet<>(catalogue.ids(idOrTitle));
-      if (!ids.contains(asId)) {
-        if (held.contains(asId)) {
-          // Another show has this id for a title.
-          return Set.of(asId);
-        }
-        doubtUntitled(stores, held, catalogue);
+      List<String> ids = catalogue.ids(idOrTitle);
+      if (ids.contains(asId)) {
+        NamedShows version = catalogue.resolve(asId);
+        deleteIn(stores, asId);
+        // Afterwards, so that of two deletes at once the later one sees both.
+        deleteTwins(cluster, stores, version, held);
+      } else if (held.contains(asId)) {
+        // Another show has this id for a title.
+        deleteIn(stores, asId);
       } else {
-        for (ShowEntry shared : catalogue.resolve(asId).uncertainTwins()) {
-          String twin = shared.id();
-          // Sites save traces under the ticket's show, so only a viewer's records need the twin.
-          if (held.contains(twin) && hasChunks(stores, twin)) {
-            ids.remove(twin);
-            doubts.add(
-                "the AV1 show %s has chunks from before release 0.7.0, or of its own tickets. They may be another version's, and were kept. To delete them, give that id"
-                    .formatted(twin));
-          }
+        doubtUntitled(stores, held, catalogue);
+        for (String id : new TreeSet<>(ids)) {
+          deleteIn(stores, id);
         }
       }
-      return ids;
+    }
+  }
+
+  private void deleteIn(TraceClient stores, String id) throws IOException {
+    if (viewer == null) {
+      reportShow(stores.deleteShow(id), id);
+    } else {
+      delete(stores, new DeleteRequest(viewer, id), "show " + id);
+    }
+  }
+
+  /**
+   * Sites file a viewer under its ticket's show. Earlier releases used the twin's id, and nothing
+   * says which version such a viewer had bought. So that goes with the last of them.
+   */
+  private void deleteTwins(
+      ClusterFile cluster, TraceClient stores, NamedShows version, Set<String> held)
+      throws IOException {
+    List<String> staying = new ArrayList<>();
+    for (ShowEntry other : version.twins().isEmpty() ? List.<ShowEntry>of() : version.sharers()) {
+      if (!isDeleted(stores.erasures(), other.id())) {
+        staying.add(other.id());
+      }
+    }
+    for (ShowEntry twin : version.twins()) {
+      if (staying.isEmpty()) {
+        deleteIn(stores, twin.id());
+      } else if (hasOldData(cluster, stores, held, twin.id())) {
+        doubts.add(
+            "the AV1 show %s may have data from before release 0.7.0, which may be of %s too. It goes with the same delete of that. To delete it now, give the AV1 show's id"
+                .formatted(twin.id(), String.join(" and ", staying)));
+      }
+    }
+    for (ShowEntry parted : version.formerTwins()) {
+      if (hasOldData(cluster, stores, held, parted.id())) {
+        doubts.add(
+            "the AV1 show %s is a version of its own, and was kept. If it once was this one's twin, delete it by its id"
+                .formatted(parted.id()));
+      }
+    }
+  }
+
+  private boolean isDeleted(ErasuresClient log, String id) throws IOException {
+    return viewer == null
+        ? log.summary().of(id).holdsNothingOld()
+        : log.bans(viewer, Digest.parse(id));
+  }
+
+  /** Whether anything that this delete is about may lie under the twin's id alone. */
+  private boolean hasOldData(ClusterFile cluster, TraceClient stores, Set<String> held, String twin)
+      throws IOException {
+    if (held.contains(twin) && hasChunks(stores, twin)) {
+      return true;
+    }
+    if (viewer == null) {
+      return false;
+    }
+    try (OperatorClient client = new OperatorClient(cluster, ViewingQuery.TIMEOUT)) {
+      List<Member> sites = cluster.sites().stream().map(SiteSpec::member).toList();
+      FoundViewings found =
+          FoundViewings.ask(client, sites, new ViewingQuery(viewer, twin, 0, Long.MAX_VALUE));
+      return !found.failures().isEmpty()
+          || found.records().stream().anyMatch(record -> record.sold() == null);
     }
   }
 

@@ -37,9 +37,6 @@ import picocli.CommandLine.Spec;
     description =
         "Says what viewers got: start-up time, stalls and their causes, quality and bytes, by show or for one viewer.")
 public final class ViewingsCommand implements Callable<Integer> {
-  /** A site may read all its records before it finds one. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(20);
-
   private static final Pattern AGO = Pattern.compile("([0-9]{1,6})([mhd])");
 
   @Spec private CommandSpec spec;
@@ -101,7 +98,7 @@ public final class ViewingsCommand implements Callable<Integer> {
     ClusterFile cluster = map.cluster();
     CompletableFuture<List<String>> removed = new RemovedSites(map).describe();
     FoundViewings found;
-    try (OperatorClient client = new OperatorClient(cluster, TIMEOUT);
+    try (OperatorClient client = new OperatorClient(cluster, ViewingQuery.TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
       List<Member> sites = cluster.sites().stream().map(SiteSpec::member).toList();
       found =

@@ -46,11 +46,4 @@ public record NamedShows(
   public List<ShowEntry> toUnpublish() {
     return sharers.stream().anyMatch(ShowEntry::sellable) ? named : withTwins();
   }
-
-  /** The AV1 shows that may have viewers of the named version, and of another. */
-  public List<ShowEntry> uncertainTwins() {
-    return sharers.isEmpty()
-        ? formerTwins
-        : Stream.concat(twins.stream(), formerTwins.stream()).toList();
-  }
 }

@@ -27,6 +27,14 @@ public record ShowEras(int generation, Set<String> held, Set<String> erased) {
     return new ShowEras(0, Set.of(cluster), Set.of());
   }
 
+  /**
+   * Whether all that an earlier release saved of the show is deleted. The log decides a delete only
+   * once no such release runs, and nothing has been restored since.
+   */
+  public boolean holdsNothingOld() {
+    return generation >= Erasures.FIRST_GENERATION && held.size() == 1;
+  }
+
   ShowEras deleted(int nextGeneration, String nextEra) {
     return new ShowEras(nextGeneration, Set.of(nextEra), union(erased, held));
   }

@@ -4,7 +4,9 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.host.Causes;
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
+import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureChange;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
@@ -20,6 +22,7 @@ import java.util.concurrent.CompletionException;
 /** The {@link Erasures} as the operator's commands reach them. Calls block. */
 public final class ErasuresClient implements AutoCloseable {
   private static final String PATH = "/v1/erasures";
+  private static final String BANS_PATH = PATH + "/bans/";
 
   /** A registrar tries to read the log for 3 s. */
   private static final Duration SILENCE = Duration.ofSeconds(5);
@@ -44,6 +47,16 @@ public final class ErasuresClient implements AutoCloseable {
               awaitRead(log);
               return Response.json(Erasures.in(log).summary());
             });
+    node.routes()
+        .get(
+            BANS_PATH + "{viewer}/{show}",
+            Access.OPERATOR,
+            request -> {
+              Ban ban =
+                  new Ban(Digest.parse(request.path("viewer")), Digest.parse(request.path("show")));
+              awaitRead(log);
+              return Response.json(Erasures.in(log).has(ban));
+            });
   }
 
   /** For a node's route: returns once its copy has every delete that was committed before. */
@@ -57,9 +70,22 @@ public final class ErasuresClient implements AutoCloseable {
 
   /** With every change that was committed before the call. */
   public ErasureSummary summary() throws IOException {
+    return read(PATH, ErasureSummary.class);
+  }
+
+  /** As {@link Erasures#bans}, with every change that was committed before the call. */
+  public boolean bans(String viewer, Digest show) throws IOException {
+    for (Ban ban : Ban.covering(viewer, show)) {
+      if (read(BANS_PATH + ban.key(), Boolean.class)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private <T> T read(String path, Class<T> type) throws IOException {
     try {
-      return NodePoll.any(
-          cluster.registrarGroups().getFirst(), id -> client.get(id, PATH, ErasureSummary.class));
+      return NodePoll.any(cluster.registrarGroups().getFirst(), id -> client.get(id, path, type));
     } catch (IOException e) {
       throw unread(e);
     }

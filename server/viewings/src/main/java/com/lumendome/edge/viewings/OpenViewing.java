@@ -10,6 +10,7 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -203,7 +204,8 @@ final class OpenViewing {
         cameMs,
         bytes,
         stalls.list(),
-        trouble);
+        trouble,
+        Objects.toString(key.sold(), null));
   }
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {

@@ -248,7 +248,8 @@ public final class ViewingArchive {
   }
 
   private boolean isDeleted(ViewingRecord record, Erasures latest) {
-    return Ban.covering(record.viewer(), Digest.parse(record.cid())).stream()
+    return Stream.concat(Stream.of(record.cid()), Stream.ofNullable(record.sold()))
+        .flatMap(show -> Ban.covering(record.viewer(), Digest.parse(show)).stream())
         .anyMatch(ban -> latest.has(ban) || (!oldList.isEmpty() && oldList.contains(ban.key())));
   }
 

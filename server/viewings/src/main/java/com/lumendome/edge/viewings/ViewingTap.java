@@ -41,6 +41,7 @@ public final class ViewingTap {
   private final LongSupplier clockUs;
 
   private Digest show;
+  private @Nullable Digest twinOf;
 
   private LongSupplier written = () -> 0;
   private long recordedBytes;
@@ -114,7 +115,7 @@ public final class ViewingTap {
 
   public void told(Goodbye goodbye) {
     if (stay != null && stay.bid == null && !NO_REFUSALS.contains(goodbye.reason())) {
-      viewings.refused(viewer, show, goodbye.cause());
+      viewings.change(key(null), refused -> refused.refused(goodbye.cause()));
     }
     if (stay != null && stay.bid != null && stay.hello.can(Ability.REPORT)) {
       stay.goodbye = stay.goodbye == null ? goodbye : stay.goodbye;
@@ -123,8 +124,14 @@ public final class ViewingTap {
     }
   }
 
+  /** Call before any message, if its show is not the one in its ticket. */
+  public void playsTwinOf(Digest sold) {
+    twinOf = sold;
+  }
+
   public void fellBackTo(Digest sold) {
     show = sold;
+    twinOf = null;
     if (stay != null) {
       judge = new StallJudge(viewings.insight(), show, stay.hello, stay.helloUs);
     }
@@ -266,6 +273,6 @@ public final class ViewingTap {
   }
 
   private Viewings.Key key(@Nullable Long number) {
-    return new Viewings.Key(viewer, show, number);
+    return new Viewings.Key(viewer, show, twinOf, number);
   }
 }

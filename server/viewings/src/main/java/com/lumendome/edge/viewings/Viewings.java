@@ -29,9 +29,10 @@ public final class Viewings {
   static final int MAX_OPEN = 65_536;
 
   /**
+   * @param sold null unless the show is the twin of the one in the ticket
    * @param viewing null for a player that does not report
    */
-  record Key(String viewer, Digest show, @Nullable Long viewing) {}
+  record Key(String viewer, Digest show, @Nullable Digest sold, @Nullable Long viewing) {}
 
   private final String site;
   private final Function<Digest, String> titles;
@@ -89,7 +90,7 @@ public final class Viewings {
 
   /** Refusals that follow each other closely make one record. */
   public void refused(String viewer, Digest show, String cause) {
-    change(new Key(viewer, show, null), viewing -> viewing.refused(cause));
+    change(new Key(viewer, show, null, null), viewing -> viewing.refused(cause));
   }
 
   public PresentViewings audience() {

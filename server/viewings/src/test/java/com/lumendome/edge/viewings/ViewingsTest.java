@@ -259,6 +259,26 @@ class ViewingsTest {
   }
 
   @Test
+  void aDeleteOfOneVersionTakesOnlyItsOwnViewingsOfASharedTwin() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    Digest deleted = new Digest(7, 7, 7, 7);
+    Digest staying = new Digest(8, 8, 8, 8);
+    for (Digest sold : List.of(deleted, staying)) {
+      ViewingTap tap = site.tap("ann", SHOW, hello(Set.of(Ability.REPORT)));
+      tap.playsTwinOf(sold);
+      tap.received(bid(START));
+      tap.received(report(1, true, experience(1_000, 0, 0), Experience.NONE));
+    }
+    assertThat(recordsIn(archive)).hasSize(2);
+
+    delete(Ban.of("ann", deleted));
+
+    assertThat(recordsIn(archive))
+        .extracting("cid", "sold")
+        .containsExactly(tuple(SHOW.toString(), staying.toString()));
+  }
+
+  @Test
   void aCrashTakesNoMoreThanTheLastSecondsOfAViewingThatIsUnderWay() throws IOException {
     ViewingArchive archive = archive(1 << 20);
     ViewingTap tap = reporter("ann");

@@ -180,7 +180,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void refuse(SocketLink link, Holder holder, Cut cut, Goodbye goodbye) {
-    port.lobby.refused(holder.viewer(), holder.show(), goodbye);
+    port.lobby.refused(holder.viewer(), holder.fallback().orElse(holder).show(), goodbye);
     link.cut(cut, goodbye);
   }
 

@@ -21,7 +21,9 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
 
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
-    return new Tapped(site.enter(link, viewer, show, hello), viewings.tap(viewer, show, hello));
+    ViewingTap tap = viewings.tap(viewer, show, hello);
+    link.sold().ifPresent(tap::playsTwinOf);
+    return new Tapped(site.enter(link, viewer, show, hello), tap);
   }
 
   @Override

@@ -6,6 +6,7 @@ import com.lumendome.host.Json;
 import com.lumendome.host.TypedInput;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Request;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +22,9 @@ import java.util.stream.Stream;
  * @param sinceMs since 1970, as is {@code untilMs}
  */
 public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs) {
+  /** A site may read all its records before it finds one. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(20);
+
   public static final String PATH = "/v1/viewings";
 
   private static final String UNTITLED = "\"title\":\"\"";

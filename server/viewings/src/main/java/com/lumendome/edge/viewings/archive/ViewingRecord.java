@@ -8,6 +8,7 @@ import com.lumendome.media.Digest;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
  * @param bytes of the messages that this site has sent the viewer since then
  * @param stalls those that this site has heard of
  * @param trouble what was wrong when a connection last ended badly here
+ * @param sold the show in the ticket, if {@code cid} is its twin. Absent before release 0.7.0
  */
 public record ViewingRecord(
     long ts,
@@ -64,7 +66,8 @@ public record ViewingRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
         List<RecordedStall> stalls,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sold) {
   public static final String FIRST = "first";
   public static final String LATER = "later";
 
@@ -74,6 +77,7 @@ public record ViewingRecord(
   public ViewingRecord {
     Json.requirePresent(site, viewer, cid, title, end);
     Digest.parse(cid);
+    Optional.ofNullable(sold).ifPresent(Digest::parse);
     stalls = Objects.requireNonNullElse(stalls, List.of());
   }
 
@@ -90,7 +94,8 @@ public record ViewingRecord(
   private ViewingRecord with(String newTitle, String newEnd) {
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
-        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble);
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble,
+        sold);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
@@ -126,7 +131,8 @@ public record ViewingRecord(
         came,
         bytesOf(lines),
         StallHistory.of(lines, this, troubles),
-        trouble);
+        trouble,
+        sold);
   }
 
   /** Null if none of them has a count. */
@@ -169,6 +175,7 @@ public record ViewingRecord(
         came,
         bytesOf(List.of(this, part)),
         stalls,
-        trouble);
+        trouble,
+        sold);
   }
 }

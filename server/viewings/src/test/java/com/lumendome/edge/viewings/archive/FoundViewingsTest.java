@@ -80,6 +80,7 @@ class FoundViewingsTest {
         ts - 1_000_000,
         bytes,
         List.of(),
+        null,
         null);
   }
 }
