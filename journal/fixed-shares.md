@@ -42,6 +42,18 @@ A site also takes fewer newcomers while a machine is down or drained. One of two
 - **"A cut-off machine only needs to refuse newcomers."** Its viewers leave for a sibling that cannot tell it so, and eight of those who waited got their places. It now keeps those places for a minute.
 - **A refusal is no longer rare.** Homes are drawn by a hash, so a full site's machines fill unevenly, and the last few newcomers are sent to a sibling. A player avoided a site that had refused it for 5 s, also in a failover, and so left for another city. It now forgets a refusal once it is served.
 
+## Machines that cannot hear each other
+
+A machine that restarted while the path to its sibling was cut took that sibling for dead, and [filled its places a second time](bugs/restarted-machine-refills-places.md): a site for 20 had 30. A cut of over a minute did the same with no restart.
+
+| Option | Why not |
+|---|---|
+| Take no newcomers until a sibling has been heard | After a power cut in which one of two machines stays down, the site would take none for good. With three machines, hearing one says nothing of the other |
+| The registrars count each machine's seats | A count has no names. When the unheard sibling then dies, its viewers cannot claim the room that is kept for them. They would also need every group of registrars |
+| **The registrars pass the siblings' own messages on** | Chosen: no rule of admission changes, and a registrar keeps nothing |
+
+A machine sends only an empty call that way, and its sibling answers with reports. So a dead machine costs each sibling 30 messages of a few bytes a second, and not its list of viewers.
+
 ## The upgrade
 
 A keeper of 0.6.1 takes an upgraded machine for a silent one, and sets only its floor aside. So before the gate an upgraded machine keeps to the least floor of 0.6.1, and waits 1.5 s at its start, for which that floor may still be lent.

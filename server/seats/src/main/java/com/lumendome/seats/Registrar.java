@@ -56,6 +56,11 @@ public final class Registrar implements PeerMachine {
 
   @Override
   public void receive(String from, byte[] message, long nowUs) {
+    Forwarded passed = Forwarded.decode(message);
+    if (passed != null) {
+      peers.send(passed.machine, new Forwarded(from, passed.message).encode());
+      return;
+    }
     if (nowUs < servesFromUs) {
       return;
     }

@@ -10,6 +10,7 @@ import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.seats.ClaimExchange;
+import com.lumendome.seats.Forwarded;
 import com.lumendome.seats.Registrar;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
@@ -68,6 +69,7 @@ final class PeerTargets {
     Registrar registrar = new Registrar(SEATS, (_, reply) -> replies.add(reply), 0);
     registrar.receive("s2", requests.getFirst(), READY_US);
     registrar.receive("s1", requests.getFirst(), READY_US);
+    requests.add(new Forwarded("s2", SiblingLoads.encode(-3, 1e6)).encode());
     return List.of(
         new Target("seat-request", requests, input -> seatRequest(requests.getFirst(), input)),
         new Target("seat-reply", replies, PeerTargets::seatReply),

@@ -81,8 +81,8 @@ final class Admission {
    * @param carriedBytesPerSecond what the network is found to carry, whatever the link is said to
    *     be
    */
-  void review(boolean reachesRegistrars, double carriedBytesPerSecond, long nowUs) {
-    parted = !reachesRegistrars && siblings.anyIsSilent();
+  void review(boolean registrarsAnswer, double carriedBytesPerSecond, long nowUs) {
+    parted = siblings.mayBeCutOff(registrarsAnswer);
     measuredRate = carriedBytesPerSecond;
     held.review(siblings.freePlaces(), nowUs);
   }

@@ -15,6 +15,7 @@ import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.load.PortRule;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiblingDetour;
 import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteLists;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
@@ -47,6 +48,7 @@ import com.lumendome.protocol.ViewerMessage.Upload;
 import com.lumendome.routing.Refuge;
 import com.lumendome.routing.SiteLoad;
 import com.lumendome.seats.ClaimExchange;
+import com.lumendome.seats.Forwarded;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
 import java.util.List;
@@ -97,6 +99,7 @@ public final class Site implements PeerMachine {
   private final BaseSchedule base;
   private final NeighborWatch watch;
   private final SiblingLoads siblings;
+  private final SiblingDetour detour;
   private final Paces paces;
   private final Standbys standbys;
   private final Steering steering;
@@ -137,8 +140,9 @@ public final class Site implements PeerMachine {
 
     roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
 
-    watch = new NeighborWatch(ports.peers(), nowUs);
-    siblings = new SiblingLoads(ports.peers(), watch);
+    detour = new SiblingDetour(ports.peers(), config.seats().groups().getFirst());
+    watch = new NeighborWatch(detour, nowUs);
+    siblings = new SiblingLoads(detour, watch);
     siteLists = new SiteLists(config.id(), config.neighbors(), watch);
     condition = new OwnCondition(roster, ports.runner());
     admission = new Admission(config, roster, watch, siblings, capacity, cpu, ports.runner());
@@ -324,6 +328,7 @@ public final class Site implements PeerMachine {
   public void siblings(List<String> ids) {
     siteLists.changeSiblings(ids);
     siblings.change(ids);
+    detour.change(ids);
   }
 
   /**
@@ -348,9 +353,9 @@ public final class Site implements PeerMachine {
     return share;
   }
 
-  /** The other machines of the site that this one does not hear. */
+  /** The other machines of the site that this one does not hear directly. */
   public List<String> silentSiblings() {
-    return siblings.silent();
+    return detour.missing();
   }
 
   /**
@@ -435,17 +440,29 @@ public final class Site implements PeerMachine {
   @Override
   public void receive(String from, byte[] message, long nowUs) {
     if (config.seats().isRegistrar(from)) {
-      seats.receive(from, message, nowUs);
+      Forwarded passed = Forwarded.decode(message);
+      if (passed == null) {
+        seats.receive(from, message, nowUs);
+      } else if (detour.receive(from, passed)) {
+        readNews(passed.machine, passed.message);
+      }
     } else if (relay.isStore(from)) {
       relay.receive(from, message, nowUs);
     } else if (Steering.isSteering(message)) {
       steering.receive(from, message, nowUs);
-    } else if (NeighborWatch.handles(message)) {
-      watch.receive(from, message);
-    } else if (SiblingLoads.handles(message)) {
-      siblings.receive(from, message);
+    } else if (NeighborWatch.handles(message) || SiblingLoads.handles(message)) {
+      detour.heardDirectly(from);
+      readNews(from, message);
     } else {
       claims.receive(from, message, nowUs);
+    }
+  }
+
+  private void readNews(String machine, byte[] message) {
+    if (SiblingLoads.handles(message)) {
+      siblings.receive(machine, message);
+    } else {
+      watch.receive(machine, message);
     }
   }
 
@@ -530,13 +547,14 @@ public final class Site implements PeerMachine {
     if (watch.tick(nowUs)) {
       long lateUs = Math.max(cpu.writesLateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
+      detour.callTheMissing(watch);
       watch.report(condition.report(offer(), draining, cutOff, lateUs, nowUs), nowUs);
       line.tellSiblings();
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
-    admission.review(reachesRegistrars, network.carriedBytesPerSecond(), nowUs);
+    admission.review(seats.firstGroupAnswers(nowUs), network.carriedBytesPerSecond(), nowUs);
     line.tick(nowUs);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     standbys.tick(nowUs);

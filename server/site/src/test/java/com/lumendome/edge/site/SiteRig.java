@@ -109,6 +109,8 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   private final Map<String, SeatKeeper> otherSites = new TreeMap<>();
   private final SeatMap map = new SeatMap(List.of(List.of("r1")), SeatMap.MAX_LEASE_US);
   private final Registrar registrar;
+  private final String id;
+  private final Map<String, SiteRig> machines;
 
   record Tick(long fromUs, long untilUs, long bytes) {}
 
@@ -228,10 +230,23 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   }
 
   SiteRig(Allocator allocator, int capacity, ShardRunner runner) {
+    this(allocator, capacity, runner, "s1", null);
+  }
+
+  /** Starts another machine now, or this one anew, with the same registrar and no path between. */
+  SiteRig start(String machine, Allocator allocator) {
+    return new SiteRig(allocator, 10, ShardRunner.inTurn(1), machine, this);
+  }
+
+  private SiteRig(
+      Allocator allocator, int capacity, ShardRunner runner, String id, @Nullable SiteRig earlier) {
+    this.id = id;
+    nowUs = earlier == null ? nowUs : earlier.nowUs;
+    machines = earlier == null ? new TreeMap<>() : earlier.machines;
     SiteConfig config =
         new SiteConfig(
-            "s1",
-            1,
+            id,
+            earlier == null ? 1 : nowUs,
             WIRE_BYTES_PER_SECOND * capacity / 10,
             Bitrates.FULL_SIZE,
             capacity,
@@ -256,13 +271,18 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
             this,
             allocator,
             runner);
-    Site started = new Site(config, ports, nowUs);
-    site = started;
-    registrar =
-        new Registrar(
-            map,
-            (to, reply) -> (to.equals("s1") ? started : keeperOf(to)).receive("r1", reply, nowUs),
-            0);
+    site = new Site(config, ports, nowUs);
+    machines.put(id, this);
+    registrar = earlier == null ? new Registrar(map, this::fromRegistrar, 0) : earlier.registrar;
+  }
+
+  private void fromRegistrar(String to, byte[] message) {
+    SiteRig machine = machines.get(to);
+    if (machine == null) {
+      keeperOf(to).receive("r1", message, nowUs);
+    } else {
+      machine.site.receive("r1", message, machine.nowUs);
+    }
   }
 
   /** Another site's side of the seats, with the same registrar. */
@@ -297,7 +317,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
       }
       uploads.clear();
       while (!requests.isEmpty()) {
-        registrar.receive("s1", requests.remove(), nowUs);
+        registrar.receive(id, requests.remove(), nowUs);
       }
     }
   }

@@ -31,6 +31,7 @@ public final class SiblingLoads {
   private final NeighborWatch watch;
   private final Map<String, Load> loads = new TreeMap<>();
   private List<String> siblings = List.of();
+  private long detourClosedAtUs;
 
   public SiblingLoads(Peers peers, NeighborWatch watch) {
     this.peers = peers;
@@ -77,8 +78,13 @@ public final class SiblingLoads {
     return watch.awakeUs() <= NeighborWatch.LOST_US && loads.size() < siblings.size();
   }
 
-  public List<String> silent() {
-    return siblings.stream().filter(id -> !isHeard(loads.get(id))).toList();
+  /**
+   * Whether a silent sibling may be alive and well, since its word could not have come through the
+   * registrars either. Call it at each tick.
+   */
+  public boolean mayBeCutOff(boolean registrarsAnswer) {
+    detourClosedAtUs = registrarsAnswer ? detourClosedAtUs : watch.awakeUs();
+    return anyIsSilent() && watch.awakeUs() - detourClosedAtUs < NeighborWatch.LOST_US;
   }
 
   /** How many viewers they hold past their places. */
