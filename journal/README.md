@@ -89,6 +89,7 @@ the fix, what was tried in vain, and its test.
 | [Control log](control-log.md) | MicroRaft in the first registrars, and how a member with an old or empty disk is kept from voting |
 | [The log's start](log-start.md) | Two sure members, or every node, or the operator's word; a skipped node hands its denials back |
 | [Ids of revocations](revocation-ids.md) | A ticket names the revocations that it follows, and a key is retired by a commit |
+| [How long a revoked viewer is served](revoke-time.md) | The time is the command's own start; a connection is judged again once it is watched |
 | [Revocations in the log](revocations-in-the-log.md) | A sale waits for a read; the numbering for the upgrade; dropping revocations under wrong clocks |
 | [Catalogue in the log](catalogue-in-the-log.md) | A copy is known by its date, and a new prefix fences a paused deleter |
 | [Checking the log from outside](control-history-check.md) | Histories of real processes under faults, and what they found |

@@ -11,7 +11,7 @@ The other two began before that, on cores that ran the viewers up to 1.1 s late.
 
 **Fix in 0.7.0.** `unpublish` waits 0.5 s for that look, and then commits the versions that are on sale. What the look finds later goes in a second commit. `revoke` no longer reads the map before its commit either.
 
-**What no code can change.** The 10 s include the start of the command's JVM, so a machine that is short of CPU can still miss them.
+**What no code can change.** The 10 s include the start of the command's JVM, so a machine that is short of CPU can still miss them. That start [now takes half the CPU](../revoke-time.md), and fits on a fifth of a core.
 
 **Cost.** If a version goes on sale between the commit and the end of the look, `unpublish` exits with 3 and says to repeat it.
 

@@ -35,6 +35,8 @@ import com.lumendome.transport.http.HttpError;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -48,40 +50,41 @@ import picocli.CommandLine.UnmatchedArgumentException;
     description = "Streams 360-degree concert replays to a crowd.",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    version = "Lumen Dome " + Node.VERSION,
-    subcommands = {
-      DashboardCommand.class,
-      InitCommand.class,
-      UpCommand.class,
-      ValidateCommand.class,
-      StatusCommand.class,
-      MapCommand.class,
-      ViewingsCommand.class,
-      PublishCommand.class,
-      ShowsCommand.class,
-      TicketCommand.class,
-      RouteCommand.class,
-      ShowingCommand.class,
-      RevokeCommand.class,
-      UnpublishCommand.class,
-      WarmCommand.class,
-      DrainCommand.class,
-      RestartCommand.class,
-      UpgradeCommand.class,
-      ControlCommand.class,
-      KeysCommand.class,
-      OriginCommand.class,
-      RegistrarCommand.class,
-      TracesCommand.class,
-      EdgeCommand.class,
-      CommandLine.HelpCommand.class,
-    })
+    version = "Lumen Dome " + Node.VERSION)
 public final class Lumen {
+  private static final List<Class<?>> COMMANDS =
+      List.of(
+          DashboardCommand.class,
+          InitCommand.class,
+          UpCommand.class,
+          ValidateCommand.class,
+          StatusCommand.class,
+          MapCommand.class,
+          ViewingsCommand.class,
+          PublishCommand.class,
+          ShowsCommand.class,
+          TicketCommand.class,
+          RouteCommand.class,
+          ShowingCommand.class,
+          RevokeCommand.class,
+          UnpublishCommand.class,
+          WarmCommand.class,
+          DrainCommand.class,
+          RestartCommand.class,
+          UpgradeCommand.class,
+          ControlCommand.class,
+          KeysCommand.class,
+          OriginCommand.class,
+          RegistrarCommand.class,
+          TracesCommand.class,
+          EdgeCommand.class,
+          CommandLine.HelpCommand.class);
+
   private Lumen() {}
 
   public static void main(String[] args) {
     HostDefaults.override();
-    int status = run(commandLine(), args);
+    int status = run(commandLineFor(args), args);
     if (status == ExitStatus.OK && System.out.checkError()) {
       System.err.println("lumen: the output could not be written");
       status = ExitStatus.FAILED;
@@ -100,8 +103,25 @@ public final class Lumen {
   }
 
   public static CommandLine commandLine() {
+    List<Class<?>> all = new ArrayList<>(COMMANDS);
+    Extension.installed().ifPresent(more -> all.addAll(more.commands()));
+    return commandLineOf(all);
+  }
+
+  /** Only the command that is named, since to read the options of all takes half a second. */
+  private static CommandLine commandLineFor(String... args) {
+    for (Class<?> type : COMMANDS) {
+      Command command = type.getAnnotation(Command.class);
+      if (args.length > 0 && args[0].equals(command.name()) && !command.helpCommand()) {
+        return commandLineOf(List.of(type));
+      }
+    }
+    return commandLine();
+  }
+
+  private static CommandLine commandLineOf(List<Class<?>> commands) {
     CommandLine lumen = new CommandLine(new Lumen());
-    Extension.installed().ifPresent(more -> more.commands().forEach(lumen::addSubcommand));
+    commands.forEach(lumen::addSubcommand);
     return lumen
         .registerConverter(OffsetDateTime.class, converter(TypedInput::time))
         .registerConverter(Path.class, converter(text -> TypedInput.path(text, Path.of(""))))

@@ -77,6 +77,8 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
           TicketWatch watch = new TicketWatch(admitted, notices, goodbye, nowUs());
           watch.tellStart(access.judge(), this::startUs);
           watches.add(watch);
+          // A revocation that was confirmed since the ticket's check did not find this connection.
+          watch.endIfDenied(access.judge());
           return () -> watches.remove(watch);
         },
         ViewerPlace.parse(admitted.ticket().extras().near()),

@@ -12,6 +12,7 @@ import com.lumendome.config.Role;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.edge.server.port.TestViewer;
+import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.host.Json;
 import com.lumendome.host.files.AtomicFiles;
@@ -26,6 +27,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
+import com.lumendome.node.door.FrontDoor;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.publishing.Publisher;
@@ -51,6 +53,7 @@ import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.tickets.AccessClient;
 import com.lumendome.tickets.AccessClient.Delivery;
+import com.lumendome.tickets.NodeAccess;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
@@ -159,6 +162,29 @@ class AccessTest {
     assertThat(answer("s1", between)).isInstanceOf(Welcome.class);
     revoke(ANN);
     assertRefused("s1", between, Reason.BAD_TICKET, "revoked");
+  }
+
+  /** A busy edge can take long to move a socket from its check to the thread that serves it. */
+  @Test
+  void aTicketThatWasCheckedJustBeforeItsRevocationIsEndedBeforeItIsServed() throws Exception {
+    start("origin1");
+    Node site = new Node(folder.resolve("cluster.yaml"), "s1", Role.EDGE);
+    nodes.put("s1", site);
+    NodeTickets tickets = new NodeTickets(site, NodeAccess.install(site), new FrontDoor(site));
+    tickets.close(); // Only the command's confirmation has it review its viewers.
+    site.start();
+    String ticket = ticketOnceTheLogRuns("ann", 600);
+    TicketCheck.Holder checked =
+        await()
+            .ignoreExceptions()
+            .atMost(WAIT)
+            .until(() -> tickets.check(ticket, false), _ -> true);
+    assertThat(revoke(ANN).inDoubt()).isEmpty();
+
+    List<Goodbye> goodbyes = new ArrayList<>();
+    checked.watcher().start(_ -> {}, goodbyes::add);
+
+    assertThat(goodbyes).extracting(Goodbye::cause).containsExactly("the ticket has been revoked");
   }
 
   @Test

@@ -64,6 +64,11 @@ public final class TicketWatch {
     }
   }
 
+  /** Unlike a review, it may be called beside another thread's. */
+  public void endIfDenied(TicketJudge judge) {
+    judge.objection(held).map(TicketWatch::goodbye).ifPresent(ended);
+  }
+
   /** Returns why the viewing has ended, if it has. */
   public Optional<Denial> review(TicketJudge judge, long nowUs) {
     Optional<Denial> end =
