@@ -18,11 +18,11 @@ import com.lumendome.traces.wire.TraceMessage.Outcome;
 import com.lumendome.traces.wire.TraceMessage.ShowGeneration;
 import com.lumendome.traces.wire.TraceMessage.Upload;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -68,10 +68,10 @@ public final class TraceRelay implements PeerMachine {
    * By group and show, the generation that a store last named. This site's copy of the control log
    * may lag, or lack the deletes of an earlier release.
    */
-  private final Map<String, Map<Digest, Integer>> named = new HashMap<>();
+  private final Map<String, Map<Digest, Integer>> named = new ConcurrentHashMap<>();
 
-  private ControlView log = new MemoryLog();
-  private StoreGroups groups;
+  private volatile ControlView log = new MemoryLog();
+  private volatile StoreGroups groups;
   private Set<String> stores = Set.of();
   private int waiting;
   private long turnedAway;
@@ -103,7 +103,10 @@ public final class TraceRelay implements PeerMachine {
             .collect(Collectors.toSet());
   }
 
-  /** The one in which the viewer's chunks of the show are saved now, as far as this site knows. */
+  /**
+   * The one in which the viewer's chunks of the show are saved now, as far as this site knows. Any
+   * thread may ask.
+   */
   public int generation(Digest show, String viewer) {
     Map<Digest, Integer> ofGroup =
         named.isEmpty()
@@ -204,7 +207,7 @@ public final class TraceRelay implements PeerMachine {
     for (List<String> group : groups.members()) {
       if (group.contains(store)) {
         named
-            .computeIfAbsent(StoreGroups.name(group), _ -> new HashMap<>())
+            .computeIfAbsent(StoreGroups.name(group), _ -> new ConcurrentHashMap<>())
             .put(news.show(), news.generation());
       }
     }

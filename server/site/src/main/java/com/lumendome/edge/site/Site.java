@@ -30,6 +30,7 @@ import com.lumendome.edge.site.session.Session;
 import com.lumendome.edge.site.session.SessionCounts;
 import com.lumendome.edge.site.session.Standbys;
 import com.lumendome.edge.site.session.TileSource;
+import com.lumendome.edge.site.session.UploadAllowance;
 import com.lumendome.edge.steering.Steering;
 import com.lumendome.edge.steering.SteeringConfig;
 import com.lumendome.edge.steering.SteeringStatus.Dealings;
@@ -51,9 +52,12 @@ import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.Forwarded;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.TraceRelay;
+import com.lumendome.traces.UploadFence;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -204,11 +208,22 @@ public final class Site implements PeerMachine {
     return new Shard(shared, base, new Dispatch(siteLists, traces, paces));
   }
 
+  /** For a connection from which nothing has been read yet. Any thread may ask. */
+  public UploadFence fenceFor(ViewerLink link, String viewer, Digest show) {
+    return new UploadFence(relay.generation(link.sold().orElse(show), viewer));
+  }
+
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
   public Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs) {
+    return open(link, viewer, show, hello, fenceFor(link, viewer, show), nowUs);
+  }
+
+  /** The same, for a connection that has been read while it waited for the site's thread. */
+  public Session open(
+      ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence, long nowUs) {
     ViewerPath path = new ViewerPath(config.usualShow(), nowUs);
     Session session = new Session(viewer, show, hello, link, shards.of(viewer).shared, path, nowUs);
-    session.uploadFrom(relay.generation(session.tracedShow(), viewer));
+    session.uploadThrough(fence);
     paces.greet(session);
     if (!hello.can(Ability.STANDBY)) {
       arrivals.start(session, draining, nowUs);
@@ -233,8 +248,8 @@ public final class Site implements PeerMachine {
         if (standbys.start(session, nowUs)) {
           arrivals.start(session.followedBy(hello, nowUs), draining, nowUs);
         }
-      } else if (message instanceof Upload(byte[] chunk) && session.hello.can(Ability.UPLOAD)) {
-        traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
+      } else if (message instanceof Upload upload) {
+        accept(session, upload).accept(nowUs);
       } else {
         standbys.receive(session, message, nowUs);
       }
@@ -245,8 +260,7 @@ public final class Site implements PeerMachine {
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "this is no standby"));
       case ViewerMessage.Want want -> session.follow(want.playhead(), want.link(), nowUs);
       case ViewerMessage.Rest _ -> rest(session, nowUs);
-      case Upload(byte[] chunk) ->
-          traces.upload(session, roster.allowances(session, nowUs).uploads(), chunk, nowUs);
+      case Upload upload -> accept(session, upload).accept(nowUs);
       case ViewerMessage.Report report -> ReportNotices.confirm(session, report.number(), nowUs);
       case HeldTiles held -> session.hold(held);
       case Bid bid when bid.number() <= session.bidNumber() ->
@@ -256,6 +270,26 @@ public final class Site implements PeerMachine {
     if (session.open() && !(message instanceof Upload)) {
       session.review(nowUs);
     }
+  }
+
+  /**
+   * Settles an upload's generation, which must happen in the order of its connection's messages.
+   * Returns the costly rest of {@link #receive}, which takes the time and may be put off.
+   */
+  public LongConsumer accept(Session opened, Upload upload) {
+    OptionalInt generation = traces.generationOfUpload(opened.inUse());
+    return nowUs -> {
+      Session session = opened.inUse();
+      if (!session.open()) {
+        return;
+      }
+      if (session.hello.can(Ability.STANDBY) && !session.hello.can(Ability.UPLOAD)) {
+        standbys.receive(session, upload, nowUs);
+      } else {
+        UploadAllowance allowance = roster.allowances(session, nowUs).uploads();
+        traces.upload(session, allowance, upload.chunk(), generation, nowUs);
+      }
+    };
   }
 
   private void rest(Session session, long nowUs) {

@@ -11,6 +11,7 @@ import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.Entry;
+import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /** Passes viewers' trace chunks to the trace stores, and the stores' crowd maps to viewers. */
@@ -28,11 +29,21 @@ final class TraceDesk {
     this.redial = redial;
   }
 
-  void upload(Session session, UploadAllowance allowance, byte[] chunk, long nowUs) {
+  /** The generation of the upload that has just come, or none if it may have crossed a delete. */
+  OptionalInt generationOfUpload(Session session) {
+    int present = relay.generation(session.tracedShow(), session.viewer);
+    return session.mayUploadIn(present) ? OptionalInt.of(present) : OptionalInt.empty();
+  }
+
+  void upload(
+      Session session,
+      UploadAllowance allowance,
+      byte[] chunk,
+      OptionalInt generation,
+      long nowUs) {
     session.uploads();
     Digest key = Digest.of(chunk);
-    int generation = relay.generation(session.tracedShow(), session.viewer);
-    if (!session.mayUploadIn(generation)) {
+    if (generation.isEmpty()) {
       answer(session, new Receipt(key, Outcome.RETRY));
       if (session.cannotPassFence()) {
         redial.accept(session);
@@ -44,7 +55,7 @@ final class TraceDesk {
       return;
     }
     relay.upload(
-        new Entry.Chunk(session.tracedShow(), session.viewer, chunk, generation),
+        new Entry.Chunk(session.tracedShow(), session.viewer, chunk, generation.getAsInt()),
         result -> {
           allowance.finish(result == UploadResult.SAVED ? chunk.length : 0);
           answer(session, new Receipt(key, outcome(result)));

@@ -13,6 +13,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.traces.UploadFence;
 import com.lumendome.transport.MachineLoop;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -134,7 +135,8 @@ final class Intake implements SiteInbox {
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
     QueuedVisit visit = new QueuedVisit(Shards.indexOf(viewer, bidders.size()));
-    post(() -> visit.session = site.open(link, viewer, show, hello, nowUs()));
+    UploadFence fence = site.fenceFor(link, viewer, show);
+    post(() -> visit.session = site.open(link, viewer, show, hello, fence, nowUs()));
     return visit;
   }
 
@@ -205,8 +207,8 @@ final class Intake implements SiteInbox {
       // Only now, so that nothing is handed a time from before it arrived.
       long nowUs = nowUs();
       for (ViewerMessage message : messages) {
-        if (message instanceof ViewerMessage.Upload(byte[] chunk)) {
-          uploads.add(this, chunk.length, atUs -> site.receive(session(), message, atUs), nowUs);
+        if (message instanceof ViewerMessage.Upload upload) {
+          uploads.add(this, upload.chunk().length, site.accept(session(), upload), nowUs);
         } else {
           site.receive(session(), message, nowUs);
         }

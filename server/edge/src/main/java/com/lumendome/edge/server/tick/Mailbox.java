@@ -25,7 +25,10 @@ final class Mailbox {
     this.dropped = dropped;
   }
 
-  /** A bid replaces the one before it. Returns whether the mailbox was empty. */
+  /**
+   * A bid replaces the one before it, but passes no message, since it vouches for the uploads that
+   * follow it. Returns whether the mailbox was empty.
+   */
   synchronized boolean add(ViewerMessage message) {
     boolean empty = messages.isEmpty();
     if (isTurn(message)) {
@@ -36,7 +39,8 @@ final class Mailbox {
       // A bid from before a start or a rest is another session's.
       for (int i = messages.size() - 1; i >= 0 && !isTurn(messages.get(i)); i--) {
         if (messages.get(i) instanceof Bid earlier && earlier.number() < bid.number()) {
-          messages.set(i, earlier.urgent() ? urgent(bid) : bid);
+          messages.remove(i);
+          messages.add(earlier.urgent() ? urgent(bid) : bid);
           return false;
         }
       }

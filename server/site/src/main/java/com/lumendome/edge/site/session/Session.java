@@ -498,9 +498,9 @@ public final class Session {
     return link.sold().orElse(show);
   }
 
-  /** Call when its connection has just opened, with that of its show's traces. */
-  public void uploadFrom(int generation) {
-    fence = new UploadFence(generation);
+  /** Call when its connection has just opened. */
+  public void uploadThrough(UploadFence ofConnection) {
+    fence = ofConnection;
   }
 
   /** See {@link UploadFence#admits}. */
