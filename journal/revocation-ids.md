@@ -30,6 +30,14 @@ Nodes used to infer a retirement from the key files that they lacked, which cann
 
 I tried to let sites refuse the tickets of any key that the log calls retired, and took it back. Release 0.6.1 also made that note at a node with another cluster's keys, and such a note would have ended good advance tickets.
 
-A key that 0.6.1 dropped in a cluster with two series has no note, and is not in that file. Only key files from before that drop revive it.
+A key that 0.6.1 dropped in a cluster with two series has no note, and is not in that file. So `upgrade finish` commits the older keys that the operator's folder holds, and no other older key works. The list only shrinks, and is handed back like any denial. The command refuses a folder that lacks a key with which an origin signs, since a stale list would end good tickets.
+
+The list must not cover keys that are made later. Three ways to tell them apart were weighed on paper:
+
+| Way | Fault |
+|---|---|
+| Drop the ids that the log knows and the folder lacks | The log does not know a key that 0.5.0 dropped, or one that a restore lost |
+| Drop the keys that were made before the newest in force | A clock that is set back makes a new key dead |
+| **New keys say `"use": "sig"`, which older releases left out** | A key that an older program makes after the upgrade is dead. Origins then refuse to sell with it, and say what to do |
 
 The record of sales that a restore may have lost was four kinds of false expiry dates. It is now one typed entry for each origin and generation, with the same answers in the old tests' stories.

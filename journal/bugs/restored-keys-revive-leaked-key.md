@@ -14,6 +14,6 @@
 
 **Limits.** No note is made in a cluster that has had two series of keys, since their numbers then give no order. A key that is retired in due course needs none, because its tickets have expired.
 
-**Fix in 0.7.0.** Nodes note nothing. `keys retire-tickets` [commits the key's id](../revocation-ids.md), which also ends the limit.
+**Fix in 0.7.0.** Nodes note nothing. `keys retire-tickets` [commits the key's id](../revocation-ids.md), which also ends the limit. For what older releases dropped with no note, `upgrade finish` commits which of their keys are in force, and no other works.
 
-**Tests.** `TicketJudgeTest.aSiteWithRestoredKeysGoesByWhatOthersHaveDropped` and `aLeakedKeyOfASecondSeriesStaysDeadAtASiteOnRestoredFiles`.
+**Tests.** `TicketJudgeTest.aSiteWithRestoredKeysGoesByWhatOthersHaveDropped` and `aLeakedKeyOfASecondSeriesStaysDeadAtASiteOnRestoredFiles`; for older keys, `aKeyThatAnOlderReleaseDroppedUnnotedIsDeadOnceTheUpgradeListsTheRest` and `RestoredKeysTest`.

@@ -7,6 +7,7 @@ import com.lumendome.host.files.AtomicFiles;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.KeyUse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,11 @@ public record TicketKeys(Keys keys, InstantSource clock) {
    */
   public static boolean areOfOneSeries(List<String> keyIds) {
     return keyIds.stream().map(TicketKeys::number).distinct().count() == keyIds.size();
+  }
+
+  /** Whether release 0.6.1 or an earlier one made it. Those did not state a key's use. */
+  static boolean isFromOlderRelease(JWK key) {
+    return key.getKeyUse() == null;
   }
 
   static boolean isPassesOnly(JWK key) {
@@ -168,6 +174,7 @@ public record TicketKeys(Keys keys, InstantSource clock) {
       return algorithm
           .generator()
           .keyID(number + "-" + HexFormat.of().toHexDigits(new SecureRandom().nextInt()))
+          .keyUse(KeyUse.SIGNATURE)
           .issueTime(Date.from(now))
           .notBeforeTime(Date.from(now.plus(delay)))
           .generate();

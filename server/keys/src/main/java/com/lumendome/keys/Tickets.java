@@ -13,6 +13,7 @@ import java.text.ParseException;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -43,6 +44,7 @@ public final class Tickets {
 
   private final Map<String, Checker> verifiers = new HashMap<>();
   private final Set<String> passesOnly = new HashSet<>();
+  private final Set<String> fromOlderReleases = new HashSet<>();
   private final InstantSource wallClock;
 
   public Tickets(Keys keys, InstantSource wallClock) {
@@ -53,6 +55,9 @@ public final class Tickets {
         verifiers.put(key.getKeyID(), new Checker(algorithm, algorithm.verifier(key)));
         if (TicketKeys.isPassesOnly(key)) {
           passesOnly.add(key.getKeyID());
+        }
+        if (TicketKeys.isFromOlderRelease(key)) {
+          fromOlderReleases.add(key.getKeyID());
         }
       }
     } catch (JOSEException e) {
@@ -87,6 +92,11 @@ public final class Tickets {
   /** Whether viewings that began under this key may go on. */
   public boolean hasKey(String keyId) {
     return verifiers.containsKey(keyId);
+  }
+
+  /** The ids of the keys here that release 0.6.1 or an earlier one made. */
+  public Set<String> keysFromOlderReleases() {
+    return Collections.unmodifiableSet(fromOlderReleases);
   }
 
   /** Whether the key was made after all that are here. */

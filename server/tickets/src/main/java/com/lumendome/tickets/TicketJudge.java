@@ -113,7 +113,7 @@ public record TicketJudge(
     long heardUpTo = AccessState.serialAt(log.index());
     String cluster = log.clusterId();
     AccessState state = log.part(AccessState.KIND);
-    if (!tickets.hasKey(ticket.keyId()) || state.keys().isDropped(ticket.keyId())) {
+    if (!tickets.hasKey(ticket.keyId()) || state.keys().rulesOut(ticket.keyId(), tickets)) {
       return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
     }
     long serial = state.serialOf(ticket, cluster);

@@ -32,6 +32,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -41,6 +42,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -334,6 +336,29 @@ class TicketJudgeTest {
     commit(new AccessChange.KeysRetired(second.dropped(), true));
 
     assertThatThrownBy(() -> restored.admit(ticket)).hasMessageContaining("retired");
+  }
+
+  @Test
+  void aKeyThatAnOlderReleaseDroppedUnnotedIsDeadOnceTheUpgradeListsTheRest() throws IOException {
+    TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
+    String leaked = issue("ann", Ticket.OPEN);
+    String pass = pass(leaked);
+    String kept = ticketKeys.add(Duration.ZERO);
+    String good = issue("bob", Ticket.OPEN);
+    Path published = keys.folder().resolve("public/ticket-keys.json");
+    Files.writeString(published, Files.readString(published).replace("\"use\":\"sig\",", ""));
+    TicketJudge.Admitted watching = judge().admit(leaked);
+
+    commit(new AccessChange.OlderKeysInForce(Set.of(kept)));
+    // As when the command is repeated on restored files.
+    commit(new AccessChange.OlderKeysInForce(judge().tickets().keysFromOlderReleases()));
+
+    assertDenied(leaked, Kind.TICKET, "retired");
+    assertDenied(pass, Kind.TICKET, "retired");
+    assertThat(judge().objection(watching).map(Denial::kind)).contains(Kind.TICKET);
+    assertThat(judge().admit(good).passed()).isFalse();
+    ticketKeys.add(Duration.ZERO);
+    assertThat(judge().admit(issue("cy", Ticket.OPEN)).passed()).isFalse();
   }
 
   @Test

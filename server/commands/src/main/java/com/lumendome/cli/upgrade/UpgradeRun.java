@@ -29,7 +29,11 @@ public record UpgradeRun(
   private static List<UpgradeStep> steps() {
     return List.of(
         // In the order in which they run.
-        new ReleaseCheck(), new MapHandOver(), new UncommittedShows(), new TraceDeletesStep());
+        new ReleaseCheck(),
+        new MapHandOver(),
+        new TicketKeysStep(),
+        new UncommittedShows(),
+        new TraceDeletesStep());
   }
 
   /** Every node that is not named as stopped. */

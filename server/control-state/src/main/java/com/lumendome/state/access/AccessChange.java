@@ -8,6 +8,7 @@ import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** An entry of the control log that changes the {@link AccessState}. The names are on disks. */
@@ -16,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
   @JsonSubTypes.Type(value = AccessChange.Revocation.class, name = "revocation"),
   @JsonSubTypes.Type(value = AccessChange.LostRevocations.class, name = "lost-revocations"),
   @JsonSubTypes.Type(value = AccessChange.KeysRetired.class, name = "keys-retired"),
+  @JsonSubTypes.Type(value = AccessChange.OlderKeysInForce.class, name = "older-keys-in-force"),
   @JsonSubTypes.Type(value = AccessChange.SalesMayBeLost.class, name = "sales-may-be-lost"),
   @JsonSubTypes.Type(value = AccessChange.Sales.class, name = "sales"),
   @JsonSubTypes.Type(value = AccessChange.HourPassed.class, name = "hour"),
@@ -68,6 +70,13 @@ public sealed interface AccessChange {
   record KeysRetired(List<String> ids, boolean dropped) implements AccessChange {
     public KeysRetired {
       ids = List.copyOf(ids);
+    }
+  }
+
+  /** Drops every ticket key that release 0.6.1 or an earlier one made, but for these. */
+  record OlderKeysInForce(Set<String> ids) implements AccessChange {
+    public OlderKeysInForce {
+      ids = Set.copyOf(ids);
     }
   }
 

@@ -17,6 +17,7 @@ import com.lumendome.state.access.AccessChange.KeysRetired;
 import com.lumendome.state.access.AccessChange.LostRevocation;
 import com.lumendome.state.access.AccessChange.LostRevocations;
 import com.lumendome.state.access.AccessChange.OldRevocations;
+import com.lumendome.state.access.AccessChange.OlderKeysInForce;
 import com.lumendome.state.access.AccessChange.RegistrarMerged;
 import com.lumendome.state.access.AccessChange.Revocation;
 import com.lumendome.state.access.AccessChange.Sales;
@@ -119,6 +120,10 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
         state.requirePastGate("the retirement of a key");
         ids.forEach(id -> keys.retire(id, dropped));
       }
+      case OlderKeysInForce(Set<String> ids) -> {
+        state.requirePastGate("the list of older keys");
+        keys.keepOnlyOlder(ids);
+      }
       case SalesMayBeLost word -> {
         state.requirePastGate("the record of keys");
         keys.account(word);
@@ -205,14 +210,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
         .map(key -> new LostRevocation(key.word0(), key.word1(), revocations.ids(key)))
         .gather(Gatherers.windowFixed(LOST_A_CHANGE))
         .forEach(some -> changes.add(new LostRevocations(some)));
-    keys.saved()
-        .retired()
-        .forEach(
-            (id, dropped) -> {
-              if (!(dropped ? present.keys.isDropped(id) : present.keys.isRetired(id))) {
-                changes.add(new KeysRetired(List.of(id), dropped));
-              }
-            });
+    changes.addAll(keys.missingFrom(present.keys));
     return changes.stream().<Lost>map(change -> new Repeat(Json.write(change))).toList();
   }
 

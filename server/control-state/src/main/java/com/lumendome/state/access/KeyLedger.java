@@ -1,10 +1,17 @@
 package com.lumendome.state.access;
 
 import com.lumendome.keys.TicketKeys;
+import com.lumendome.keys.Tickets;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link AccessState}'s record of which ticket keys are retired, and which must not be yet. A
@@ -29,7 +36,11 @@ public final class KeyLedger {
   record Start(long generation, int key) {}
 
   /** As a snapshot holds it. */
-  record Saved(Map<String, Boolean> retired, List<UnknownSales> sales, Map<String, Start> starts) {}
+  record Saved(
+      Map<String, Boolean> retired,
+      List<UnknownSales> sales,
+      Map<String, Start> starts,
+      @Nullable List<String> olderInForce) {}
 
   private static final Start NO_START = new Start(0, 0);
 
@@ -38,6 +49,45 @@ public final class KeyLedger {
 
   private final Map<Integer, UnknownSales> salesByFirstKey = new TreeMap<>();
   private final Map<String, Start> starts = new TreeMap<>();
+
+  /**
+   * Of the keys that older releases made, the only ones that work. Those releases kept no sure
+   * record of what they had retired, so the upgrade lists what is left. Null until then.
+   */
+  private @Nullable Set<String> olderInForce;
+
+  /** Whether a node that holds these key files must not go by this key of theirs. */
+  public synchronized boolean rulesOut(String keyId, Tickets held) {
+    return isDropped(keyId)
+        || (olderInForce != null
+            && held.keysFromOlderReleases().contains(keyId)
+            && !olderInForce.contains(keyId));
+  }
+
+  /** The list only ever shrinks, so one from restored files brings no key back. */
+  synchronized void keepOnlyOlder(Collection<String> ids) {
+    if (olderInForce == null) {
+      olderInForce = new TreeSet<>(ids);
+    }
+    olderInForce.retainAll(ids);
+  }
+
+  /** The changes that the other ledger needs to deny all that this one does. */
+  List<AccessChange> missingFrom(KeyLedger other) {
+    Saved own = saved();
+    List<AccessChange> changes = new ArrayList<>();
+    own.retired.forEach(
+        (id, dropped) -> {
+          if (!(dropped ? other.isDropped(id) : other.isRetired(id))) {
+            changes.add(new AccessChange.KeysRetired(List.of(id), dropped));
+          }
+        });
+    List<String> others = other.saved().olderInForce;
+    if (own.olderInForce != null && (others == null || !own.olderInForce.containsAll(others))) {
+      changes.add(new AccessChange.OlderKeysInForce(Set.copyOf(own.olderInForce)));
+    }
+    return changes;
+  }
 
   /** Whether the key may no longer sign. */
   public synchronized boolean isRetired(String keyId) {
@@ -86,12 +136,17 @@ public final class KeyLedger {
   }
 
   synchronized Saved saved() {
-    return new Saved(new TreeMap<>(retired), unknownSales(), new TreeMap<>(starts));
+    return new Saved(
+        new TreeMap<>(retired),
+        unknownSales(),
+        new TreeMap<>(starts),
+        olderInForce == null ? null : List.copyOf(olderInForce));
   }
 
   synchronized void load(Saved saved) {
     retired.putAll(saved.retired);
     saved.sales.forEach(this::keep);
     starts.putAll(saved.starts);
+    Optional.ofNullable(saved.olderInForce).ifPresent(this::keepOnlyOlder);
   }
 }

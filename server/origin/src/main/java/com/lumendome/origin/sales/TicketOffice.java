@@ -11,6 +11,7 @@ import com.lumendome.node.Node;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.origin.storage.ShowList;
 import com.lumendome.routing.ViewerPlace;
+import com.lumendome.state.access.KeyLedger;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.Showing;
 import com.lumendome.state.catalogue.Showings;
@@ -136,7 +137,8 @@ public final class TicketOffice {
   }
 
   private Optional<String> faultOf(String keyId) {
-    return access.state().keys().isRetired(keyId)
+    KeyLedger ledger = access.state().keys();
+    return ledger.isRetired(keyId) || ledger.rulesOut(keyId, node.tickets())
         ? Optional.of(
             "the cluster has retired the key "
                 + keyId
