@@ -1,9 +1,12 @@
 package com.lumendome.media;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.StringTokenizer;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /**
@@ -14,13 +17,15 @@ import java.util.stream.Collectors;
  * </pre>
  *
  * That is one eye in H.264. Other shows have {@code video2 av1}, {@code video2 av1 stereo} or
- * {@code video2 h264 stereo} in place of {@code video1}.
+ * {@code video2 h264 stereo} in place of {@code video1}. A show with any {@link Feature} has {@code
+ * video3 h264} or the like there, and names them at the end, as in {@code group=4}.
  *
  * @param frameRate the frames in every segment
  * @param widths of the whole sphere at each level, in pixels
  * @param meanKilobytes of a segment's pack at each level
  * @param peakBaseKilobytes of the largest base layer
  * @param eyes 1, or 2 if every picture has the left eye's above the right eye's
+ * @param features those that differ from their defaults
  */
 public record VideoFormat(
     int frameRate,
@@ -29,7 +34,8 @@ public record VideoFormat(
     List<Integer> meanKilobytes,
     int peakBaseKilobytes,
     VideoCodec codec,
-    int eyes) {
+    int eyes,
+    Map<Feature, Integer> features) {
   /** H.264 High profile at level 4.2, which covers the largest base picture at 60 frames. */
   public static final String CODEC = "avc1.64002a";
 
@@ -50,7 +56,33 @@ public record VideoFormat(
   /** The numbers and the one word that follow the coding. */
   private static final int FIELDS = 3 + 2 * Grid.LEVELS;
 
+  /** A way of coding that players of 0.6 do not know. A line names them in this order. */
+  public enum Feature {
+    /** The frames from one P frame of a sharp tile to the next. Those between are B frames. */
+    GROUP("group", 1, 16);
+
+    private final String word;
+    private final int usual;
+    private final int most;
+
+    Feature(String word, int usual, int most) {
+      this.word = word;
+      this.usual = usual;
+      this.most = most;
+    }
+  }
+
   public VideoFormat {
+    Map<Feature, Integer> unusual = new TreeMap<>();
+    features.forEach(
+        (feature, value) -> {
+          if (value < feature.usual || value > feature.most) {
+            throw new BadInputException("a video's " + feature.word + " cannot be " + value);
+          } else if (value != feature.usual) {
+            unusual.put(feature, value);
+          }
+        });
+    features = Collections.unmodifiableMap(unusual);
     widths = List.copyOf(widths);
     meanKilobytes = List.copyOf(meanKilobytes);
     if (widths.size() != Grid.LEVELS || meanKilobytes.size() != Grid.LEVELS) {
@@ -65,6 +97,18 @@ public record VideoFormat(
     }
   }
 
+  /** With no features. */
+  public VideoFormat(
+      int frameRate,
+      boolean sound,
+      List<Integer> widths,
+      List<Integer> meanKilobytes,
+      int peakBaseKilobytes,
+      VideoCodec codec,
+      int eyes) {
+    this(frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, codec, eyes, Map.of());
+  }
+
   /** One eye, in H.264. */
   public VideoFormat(
       int frameRate,
@@ -76,12 +120,21 @@ public record VideoFormat(
   }
 
   /** Only the line that {@link #line} would give is read, so that one show has one id. */
-  static VideoFormat parse(String line) {
+  public static VideoFormat parse(String line) {
     List<String> words = new ArrayList<>();
     for (StringTokenizer rest = new StringTokenizer(line, " ,"); rest.hasMoreTokens(); ) {
       words.add(rest.nextToken());
     }
     try {
+      Map<Feature, Integer> features = new TreeMap<>();
+      for (Feature feature : Feature.values()) {
+        for (String word : List.copyOf(words)) {
+          if (word.startsWith(feature.word + "=")) {
+            features.put(feature, Integer.parseInt(word.substring(feature.word.length() + 1)));
+            words.remove(word);
+          }
+        }
+      }
       if (words.size() > FIELDS) {
         List<String> fields = words.subList(words.size() - FIELDS, words.size());
         List<Integer> numbers =
@@ -94,7 +147,8 @@ public record VideoFormat(
                 numbers.subList(Grid.LEVELS, 2 * Grid.LEVELS),
                 numbers.get(2 * Grid.LEVELS),
                 words.contains("av1") ? VideoCodec.AV1 : VideoCodec.H264,
-                words.contains("stereo") ? 2 : 1);
+                words.contains("stereo") ? 2 : 1,
+                features);
         if (format.line().equals(line)) {
           return format;
         }
@@ -105,16 +159,30 @@ public record VideoFormat(
     throw new BadInputException("the show's video is in a format that is not known: " + line);
   }
 
-  String line() {
+  public String line() {
     String coding = codec.name().toLowerCase(Locale.ROOT) + (eyes == 2 ? " stereo" : "");
+    String earlierKind = coding.equals("h264") ? "video1" : "video2 " + coding;
+    StringBuilder named = new StringBuilder();
+    features.forEach((feature, value) -> named.append(' ').append(feature.word + "=" + value));
     return String.join(
         " ",
-        coding.equals("h264") ? "video1" : "video2 " + coding,
+        features.isEmpty() ? earlierKind : "video3 " + coding,
         Integer.toString(frameRate),
         sound ? "opus" : "none",
         text(widths),
         text(meanKilobytes),
-        Integer.toString(peakBaseKilobytes));
+        peakBaseKilobytes + named.toString());
+  }
+
+  public int get(Feature feature) {
+    return features.getOrDefault(feature, feature.usual);
+  }
+
+  public VideoFormat with(Feature feature, int value) {
+    Map<Feature, Integer> more = new TreeMap<>(features);
+    more.put(feature, value);
+    return new VideoFormat(
+        frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, codec, eyes, more);
   }
 
   /**

@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.media.VideoFormat.Feature;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VideoFormatTest {
   private static final String LINE =
@@ -47,6 +50,24 @@ class VideoFormatTest {
       assertThat(longest.line()).matches("video2 (h264|av1) stereo 60 .*").hasSizeLessThan(100);
       assertThat(VideoFormat.parse(longest.line())).isEqualTo(longest);
     }
+  }
+
+  @Test
+  void aShowWithAFeatureIsOfTheThirdKind() {
+    String line = LINE.replace("video1", "video3 h264") + " group=4";
+    VideoFormat format = VideoFormat.parse(LINE).with(Feature.GROUP, 4);
+    assertThat(format.line()).isEqualTo(line);
+    assertThat(VideoFormat.parse(line)).isEqualTo(format);
+    assertThat(format.get(Feature.GROUP)).isEqualTo(4);
+    assertThat(format.with(Feature.GROUP, 1).line()).isEqualTo(LINE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", " group=1", " group=0", " group=17", " group=4 group=4", " group=4 later=8"})
+  void featuresThatAreUnknownOrNotInTheirOneFormAreRefused(String features) {
+    assertThatThrownBy(() -> VideoFormat.parse(LINE.replace("video1", "video3 h264") + features))
+        .isInstanceOf(BadInputException.class);
   }
 
   @Test

@@ -64,6 +64,9 @@ public enum Ability {
   PADDING,
   /** The client uploads on a standby, and the site answers there. */
   UPLOAD,
+
+  /** The client plays shows whose manifest says {@code video3}. A site refuses any other those. */
+  VIDEO3,
   ;
 
   public String word() {

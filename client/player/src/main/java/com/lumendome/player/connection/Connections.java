@@ -210,7 +210,8 @@ public final class Connections {
             Ability.QUEUE,
             Ability.CROWDED,
             Ability.PADDING,
-            Ability.UPLOAD);
+            Ability.UPLOAD,
+            Ability.VIDEO3);
     abilities.addAll(opener.abilities());
     if (address.equals(home.get())) {
       abilities.addAll(List.of(Ability.STEER, Ability.ROAM));

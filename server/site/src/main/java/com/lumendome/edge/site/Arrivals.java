@@ -11,6 +11,7 @@ import com.lumendome.edge.site.session.Standbys;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.edge.steering.Residence;
 import com.lumendome.edge.steering.Steering;
+import com.lumendome.media.VideoFormat;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Hello.Need;
@@ -27,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes a session from its hello to its first media, or refuses it. */
 final class Arrivals {
+  /** Such a player would take the manifest for a site's fault, and try other sites for ever. */
+  private static final Goodbye PLAYER_TOO_OLD =
+      Goodbye.of(
+          Reason.BAD_MESSAGE,
+          "this show needs a player of version 0.7 or later; update the application");
+
   private final SiteConfig config;
   private final Site.Ports ports;
   private final Roster roster;
@@ -86,6 +93,11 @@ final class Arrivals {
   void welcome(Session session, long nowUs) {
     TileSource.Show show = ports.library().show(session.show);
     if (show != null) {
+      VideoFormat video = show.catalog().manifest().video();
+      if (video != null && !video.features().isEmpty() && !session.hello.can(Ability.VIDEO3)) {
+        roster.dismiss(session, PLAYER_TOO_OLD);
+        return;
+      }
       if (!admission.confirm(session.place(), baseRates.of(session.show))) {
         refuse(session, nowUs);
         return;

@@ -93,6 +93,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   boolean registrarUp = true;
   boolean storesUp = true;
   boolean hasShow = true;
+  Catalog catalog = CATALOG;
   int uploadsHeard;
   Entry.Chunk lastUpload;
 
@@ -353,7 +354,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   @Override
   public Catalog catalog() {
-    return CATALOG;
+    return catalog;
   }
 
   @Override

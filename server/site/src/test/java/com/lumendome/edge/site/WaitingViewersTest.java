@@ -8,8 +8,11 @@ import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.media.VideoFormat;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteMessage.BasePiece;
@@ -18,9 +21,11 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.SiteMessage.ShowingStart;
+import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.SiteMessage.YourTurn;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
@@ -92,6 +97,28 @@ class WaitingViewersTest {
 
     assertThat(viewer.closed).isFalse();
     assertThat(viewer.got(BasePiece.class)).isNotEmpty();
+  }
+
+  @Test
+  void aPlayerThatCannotReadTheShowsManifestIsToldToUpdateAndIsNeverSentIt() {
+    VideoFormat earlier =
+        new VideoFormat(30, false, Collections.nCopies(6, 192), Collections.nCopies(6, 1), 1);
+    List<Digest> segments = Collections.nCopies(SiteRig.SEGMENTS, rig.index(0).digest());
+    rig.catalog = Catalog.of("encore", earlier, segments);
+    Viewer oldOfOld = ask("ann");
+    rig.run(50);
+    rig.catalog = Catalog.of("encore", earlier.with(VideoFormat.Feature.GROUP, 4), segments);
+    Viewer oldOfNew = ask("bob");
+    rig.abilities = Set.of(Ability.VIDEO3);
+    Viewer newOfNew = ask("cy");
+    rig.run(50);
+
+    assertThat(List.of(oldOfOld, oldOfNew, newOfNew))
+        .map(viewer -> viewer.got(Welcome.class).size())
+        .containsExactly(1, 0, 1);
+    assertThat(oldOfNew.got(Goodbye.class))
+        .singleElement()
+        .matches(it -> it.reason() == Reason.BAD_MESSAGE && it.cause().contains("version 0.7"));
   }
 
   @Test
