@@ -1,5 +1,6 @@
 package com.lumendome.packager;
 
+import com.lumendome.packager.encode.FilmRates;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +48,7 @@ public final class FfmpegOutputs {
         SourcePicture.of(
             stream, stream, new SphereTags(stream.toString(), ""), FilmLayout.AS_TAGGED);
     int width =
-        LadderCalibration.forSource(picture.detail(), picture.eyes(), picture.cover())
+        LadderCalibration.forSource(picture.detail(), picture.eyes(), picture.cover(), FilmRates.USUAL, false)
             .widths()
             .getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);

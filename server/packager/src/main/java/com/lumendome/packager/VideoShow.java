@@ -1,5 +1,6 @@
 package com.lumendome.packager;
 
+import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -50,6 +51,7 @@ public final class VideoShow implements ShowMaker {
   private static final int ENCODING_OF_060 = 8;
   private static final int ENCODING_OF_061 = 9;
   private static final int LOOPED_SOUND_ENCODING = 10;
+  private static final int ENCODING_OF_070 = 11;
 
   private final int encoding;
   private final String title;
@@ -82,7 +84,7 @@ public final class VideoShow implements ShowMaker {
     this(title, file, length, codec, FilmLayout.AS_TAGGED, warnings);
   }
 
-  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  /** At the usual rates. */
   public VideoShow(
       String title,
       Path file,
@@ -91,7 +93,20 @@ public final class VideoShow implements ShowMaker {
       FilmLayout layout,
       Consumer<String> warnings)
       throws IOException {
-    this(title, file, length, codec, layout, LOOPED_SOUND_ENCODING, warnings);
+    this(title, file, length, codec, layout, FilmRates.USUAL, warnings);
+  }
+
+  /** The video is cut, or repeated, to any {@code length} in seconds. */
+  public VideoShow(
+      String title,
+      Path file,
+      OptionalInt length,
+      VideoCodec codec,
+      FilmLayout layout,
+      FilmRates rates,
+      Consumer<String> warnings)
+      throws IOException {
+    this(title, file, length, codec, layout, rates, ENCODING_OF_070, warnings);
   }
 
   private VideoShow(
@@ -100,7 +115,8 @@ public final class VideoShow implements ShowMaker {
       OptionalInt length,
       VideoCodec codec,
       FilmLayout layout,
-      int latestEncoding,
+      FilmRates rates,
+      int encoding,
       Consumer<String> warnings)
       throws IOException {
     this.codec = codec;
@@ -109,8 +125,7 @@ public final class VideoShow implements ShowMaker {
     this.title = title;
     this.warnings = warnings;
     video = SourceVideo.probe(file, layout);
-    boolean repeatsSound = mayRepeat() && video.sound().isPresent();
-    encoding = repeatsSound ? latestEncoding : Math.min(latestEncoding, ENCODING_OF_061);
+    this.encoding = encoding;
     encoder = ClipEncoder.of(codec);
     try {
       encoder.requireFit(video.ffmpegVersion(), video.frameRate());
@@ -120,7 +135,7 @@ public final class VideoShow implements ShowMaker {
     SourcePicture picture = video.picture();
     ladder =
         LadderCalibration.forSource(
-            Math.max(picture.detail(), encoder.leastWidth()), picture.eyes(), picture.cover());
+            Math.max(picture.detail(), encoder.leastWidth()), picture.eyes(), picture.cover(), rates, encoding < ENCODING_OF_070);
     // A manifest checks the title and the length.
     var _ =
         new Manifest(
@@ -141,8 +156,9 @@ public final class VideoShow implements ShowMaker {
   @Override
   public Digest recipe() throws IOException {
     String ffmpeg = video.ffmpegVersion().lines().findFirst().orElseThrow();
+    String rates = ladder.earlier() ? "" : " " + ladder.rates().text();
     return Digest.of(
-        String.join("\0", "video" + encoding, ffmpeg, title, film().orElseThrow().text())
+        String.join("\0", "video" + encoding + rates, ffmpeg, title, film().orElseThrow().text())
             .getBytes(UTF_8));
   }
 
@@ -162,12 +178,17 @@ public final class VideoShow implements ShowMaker {
   @Override
   public List<ShowMaker> earlierReleases() throws IOException {
     video.stamp().requireUnchanged();
-    ShowMaker of060 = as(ENCODING_OF_060, layout.inRelease06());
-    return loopsSound() ? List.of(as(ENCODING_OF_061, layout), of060) : List.of(of060);
+    List<ShowMaker> earlier = new ArrayList<>();
+    if (loopsSound()) {
+      earlier.add(as(LOOPED_SOUND_ENCODING, layout));
+    }
+    earlier.add(as(ENCODING_OF_061, layout));
+    earlier.add(as(ENCODING_OF_060, layout.inRelease06()));
+    return earlier;
   }
 
   private VideoShow as(int earlierEncoding, FilmLayout told) throws IOException {
-    return new VideoShow(title, video.file(), length, codec, told, earlierEncoding, _ -> {});
+    return new VideoShow(title, video.file(), length, codec, told, FilmRates.EARLIER, earlierEncoding, _ -> {});
   }
 
   @Override
@@ -221,7 +242,7 @@ public final class VideoShow implements ShowMaker {
           List<SoundTrack> tracks = new ArrayList<>();
           for (SourceSound sound : video.sound().filter(_ -> loopsSound()).stream().toList()) {
             for (int mix = 0; mix < sound.mixes().size(); mix++) {
-              tracks.add(SoundTrack.looped(video, sound, mix, encoded, seconds(), work));
+              tracks.add(SoundTrack.looped(video, sound, mix, encoded, seconds(), ladder.rates(), work));
             }
           }
           new FilmLoop(folder, video.frameRate(), encoded, tracks).fill(seconds());
@@ -234,7 +255,7 @@ public final class VideoShow implements ShowMaker {
   }
 
   private boolean loopsSound() {
-    return encoding >= LOOPED_SOUND_ENCODING;
+    return encoding >= LOOPED_SOUND_ENCODING && mayRepeat() && video.sound().isPresent();
   }
 
   private static Path workFolder(ShowDraft draft) {

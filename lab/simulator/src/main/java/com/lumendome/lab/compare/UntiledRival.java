@@ -1,5 +1,6 @@
 package com.lumendome.lab.compare;
 
+import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.lab.viewer.SimulatedViewer.FRAMES_PER_SECOND;
 import static com.lumendome.lab.viewer.SimulatedViewer.SLOW_LINK_MBPS;
 
@@ -34,7 +35,7 @@ public record UntiledRival(Encoding encoding, Map<PictureMeasure, Double> figure
   private static final int WIDTH_STEPS = 8;
 
   /** As in a show's base layer. */
-  private static final int SOUND_BYTES_A_SECOND = 12_000;
+  private static final int SOUND_BYTES_A_SECOND = FilmRates.bytes(FilmRates.USUAL.soundKbps());
 
   /** Why one stream at one rate cannot stand for this scenario, if it cannot. */
   public static Optional<String> obstacle(Scenario scenario, Assets assets) {

@@ -76,7 +76,7 @@ class EarlierEncodingTest {
 
   /** Version 0.6.1 also copied the sound of a repeat. */
   @Test
-  void aRepeatedFilmsShowsOfBothEarlierReleasesAreMended() throws Exception {
+  void aRepeatedFilmsShowsOfEveryEarlierEncodingAreMended() throws Exception {
     Map<Path, byte[]> lost = new HashMap<>();
     for (ShowMaker earlier : earlierReleases(folder.resolve("film.mov"), OptionalInt.of(2))) {
       Path file = folder.resolve("shows", publish(earlier), "1/0.pack");
@@ -87,7 +87,7 @@ class EarlierEncodingTest {
     publishAgain(0, "--seconds=2");
 
     assertThat(lost)
-        .hasSize(2)
+        .hasSize(3)
         .allSatisfy((file, right) -> assertThat(file).hasBinaryContent(right));
   }
 

@@ -64,8 +64,8 @@ class UntiledRivalIT {
         .filteredOn(it -> it.startsWith("frame"))
         .hasSize(2);
     assertThat(folder.resolve("bs")).isNotEmptyFile();
-    assertThat(first).contains("192 wide, 1.02 Mbps of picture");
-    assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(1.02e6, withinPercentage(15));
+    assertThat(first).contains("192 wide, 0.96 Mbps of picture");
+    assertThat(Files.size(stream()) * 8.0 / SECONDS).isCloseTo(0.96e6, withinPercentage(15));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package com.lumendome.cli.shows;
 
+import java.util.OptionalInt;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.FilmPart;
@@ -25,6 +27,9 @@ final class FilmOptions {
           "--degrees",
           "--left-eye-only",
           "--sound",
+          "--base-kbps",
+ "--top-kbps",
+ "--sound-kbps",
           "--part",
           "--join",
           "--parts-folder");
@@ -65,6 +70,27 @@ final class FilmOptions {
       paramLabel = "ambix|speakers",
       description = "What a video's four channels of sound are; by default as its tags say.")
   private @Nullable SoundLayout sound;
+
+  @Option(
+      names = "--base-kbps",
+      paramLabel = "N",
+      description =
+          "The mean rate of a video's base layer, without its sound. More looks better after a fast turn, and leaves less for sharp tiles.")
+  private @Nullable Integer baseKbps;
+
+  @Option(
+      names = "--top-kbps",
+      paramLabel = "N",
+      description =
+          "The most that a video's whole sphere takes at the top level; default ${DEFAULT-VALUE}. A view has about a third of it.")
+  private int topKbps = FilmRates.USUAL.topKbps();
+
+  @Option(
+      names = "--sound-kbps",
+      paramLabel = "N",
+      description =
+          "The rate of a video's sound in Opus, which ambisonics takes twice; default ${DEFAULT-VALUE}.")
+  private int soundKbps = FilmRates.USUAL.soundKbps();
 
   @Option(
       names = "--part",
@@ -108,6 +134,11 @@ final class FilmOptions {
             Optional.ofNullable(degrees).map(SphereCover::ofDegrees),
             leftEyeOnly)
         .withSound(Optional.ofNullable(sound));
+  }
+
+  FilmRates rates() {
+    return new FilmRates(
+        baseKbps == null ? OptionalInt.empty() : OptionalInt.of(baseKbps), topKbps, soundKbps);
   }
 
   Optional<FilmPart> part() {

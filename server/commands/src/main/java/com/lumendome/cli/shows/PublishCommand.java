@@ -1,5 +1,7 @@
 package com.lumendome.cli.shows;
 
+import java.io.PrintWriter;
+import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -276,6 +278,7 @@ public final class PublishCommand implements Callable<Integer> {
         given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
         film.codec,
         film.layout(),
+ film.rates(),
         this::note);
   }
 
@@ -284,14 +287,21 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private Copy write(ShowMaker maker, FolderStorage shows, Av1Rule withoutTwin) throws IOException {
+    Copy show;
     try (Progress progress = new Progress("Publishing")) {
-      Copy show =
+      show =
           new Publisher(shows.path(), this::note)
               .store(
                   maker, withoutTwin, done -> progress.show(done, Math.max(done, maker.seconds())));
       progress.show(show.seconds(), show.seconds());
-      return show;
     }
+    if (show.film() != null) {
+      // Scripts take the standard output for the id.
+      PrintWriter err = spec.commandLine().getErr();
+      err.print(LevelTable.of(new ShowFolder(shows.path().resolve(show.folder()))));
+      err.flush();
+    }
+    return show;
   }
 
   private Copy makeAndUpload(ClusterFile cluster, S3Storage store, Publication publication)

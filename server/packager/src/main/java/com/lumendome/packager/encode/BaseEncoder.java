@@ -19,13 +19,14 @@ import java.util.stream.IntStream;
 /**
  * Encodes one second's base layer, on one core. A site keeps room for a show's largest base layer
  * for every viewer, so each is encoded again until it fits a fixed budget and uses most of it.
- *
- * @param width of the base picture, in pixels
  */
 public record BaseEncoder(
-    ClipEncoder encoder, RawSecond second, int width, List<ByteBuffer> sound) {
+    ClipEncoder encoder, RawSecond second, LadderCalibration ladder, List<ByteBuffer> sound) {
   /** A base layer of this part of the budget is not worth another try. */
   private static final double ENOUGH = 0.88;
+
+  /** What the usual sound takes of a codec's budget, with its chunks' lengths. */
+  private static final int USUAL_SOUND_BYTES = 20_200;
 
   private static final double AIM = 0.95;
   private static final int TRIES_TO_GROW = 3;
@@ -39,7 +40,7 @@ public record BaseEncoder(
     sphereInputs()
         .options(
             "-filter_complex [0][1][2][3][4][5]vstack=%d,%s,scale=%d:%d:flags=lanczos+accurate_rnd+bitexact",
-            ROWS, second.stackEyes(), width, height(width))
+            ROWS, second.stackEyes(), width(), height(width()))
         .options("-f rawvideo base.yuv")
         .run(second.folder());
     byte[] pack = fit();
@@ -66,8 +67,7 @@ public record BaseEncoder(
 
   private byte[] fit() throws IOException {
     int soundBytes = Chunks.join(sound).length;
-    int budget =
-        soundBytes + (encoder.baseBytes() - soundBytes) * second.picture().cover().shape / 2;
+    int budget = soundBytes + pictureBytes(soundBytes) * second.picture().cover().shape / 2;
     double crf = FIRST_CRF;
     for (int tries = 1; ; tries++) {
       byte[] pack = encode(crf);
@@ -83,9 +83,20 @@ public record BaseEncoder(
     }
   }
 
+  /** Of a whole sphere. Earlier releases took the sound out of the picture's budget. */
+  private int pictureBytes(int soundBytes) {
+    return ladder.earlier()
+        ? encoder.baseBytes() - soundBytes
+        : ladder.rates().baseKbps().stream().map(FilmRates::bytes).findAny().orElse(encoder.baseBytes() - USUAL_SOUND_BYTES);
+  }
+
+  private int width() {
+    return ladder.widths().getFirst();
+  }
+
   private byte[] encode(double crf) throws IOException {
     Ffmpeg.ffmpeg()
-        .options(second.rawInput(width, height(width), "base.yuv"))
+        .options(second.rawInput(width(), height(width()), "base.yuv"))
         .options(encoder.baseOutput(crf, second.frameRate(), "base"))
         .run(second.folder());
     byte[] stream = Files.readAllBytes(second.folder().resolve("base"));

@@ -28,10 +28,7 @@ import java.util.regex.Pattern;
  *
  * @param errors the last damage that the decoder hid, or nothing
  */
-public record SoundTrack(Path file, String errors) {
-  /** 96 kbps, which is 8% of a base layer. */
-  private static final int PACKET_BYTES = 240;
-
+public record SoundTrack(Path file, int packetBytes, String errors) {
   /**
    * Opus delays its input by this much. Cutting it from the start leaves players nothing to skip.
    */
@@ -45,12 +42,12 @@ public record SoundTrack(Path file, String errors) {
       Pattern.compile("Failed to compensate for timestamp delta of ([0-9]+)");
 
   public static SoundTrack encode(
-      SourceVideo video, SourceSound sound, int mix, int maxSeconds, Path work) throws IOException {
+      SourceVideo video, SourceSound sound, int mix, int maxSeconds, FilmRates rates, Path work) throws IOException {
     Path file = work.resolve("sound" + mix);
     Ffmpeg.Command encoder =
         inStep("atrim=start_sample=" + ENCODER_DELAY_SAMPLES + ",apad=pad_dur=0.1");
     return new SoundTrack(
-            file, decodeInto(opus(encoder, file), video, sound, mix, maxSeconds, work))
+            file, rates.soundPacketBytes(), decodeInto(opus(encoder, rates, file), video, sound, mix, maxSeconds, work))
         .checked(video, sound, maxSeconds);
   }
 
@@ -59,7 +56,7 @@ public record SoundTrack(Path file, String errors) {
    * again: Opus predicts each packet's energy from the last, and the first was made from none.
    */
   public static SoundTrack looped(
-      SourceVideo video, SourceSound sound, int mix, int loopSeconds, int seconds, Path work)
+      SourceVideo video, SourceSound sound, int mix, int loopSeconds, int seconds, FilmRates rates, Path work)
       throws IOException {
     Ffmpeg.Command samples = inStep("anull").options("-f f32le loop%d", mix);
     String errors = decodeInto(samples, video, sound, mix, loopSeconds, work);
@@ -73,8 +70,8 @@ public record SoundTrack(Path file, String errors) {
             .options(
                 "-stream_loop -1 -f f32le -ar %d -ac 2 -i loop%d", VideoFormat.SAMPLE_RATE, mix)
             .options("-af atrim=start_sample=%d -t %d", ENCODER_DELAY_SAMPLES, seconds + 1);
-    opus(encoder, file).run(work);
-    return new SoundTrack(file, errors).checked(video, sound, loopSeconds);
+    opus(encoder, rates, file).run(work);
+    return new SoundTrack(file, rates.soundPacketBytes(), errors).checked(video, sound, loopSeconds);
   }
 
   /** Whether it stands in for a packet after the end of the film's sound. */
@@ -113,7 +110,7 @@ public record SoundTrack(Path file, String errors) {
 
   private SoundTrack checked(SourceVideo video, SourceSound sound, int maxSeconds)
       throws IOException {
-    if (Files.size(file) % PACKET_BYTES != 0) {
+    if (Files.size(file) % packetBytes != 0) {
       throw new IOException("ffmpeg's Opus packets are not of one size");
     }
     if (!errors.isEmpty()) {
@@ -134,7 +131,7 @@ public record SoundTrack(Path file, String errors) {
   }
 
   public double seconds() throws IOException {
-    return (double) Files.size(file) / PACKET_BYTES / SOUND_PACKETS_A_SEGMENT;
+    return (double) Files.size(file) / packetBytes / SOUND_PACKETS_A_SEGMENT;
   }
 
   private static Ffmpeg.Command decoder(
@@ -155,10 +152,10 @@ public record SoundTrack(Path file, String errors) {
         .options("-af aresample=%d:%s,%s", VideoFormat.SAMPLE_RATE, SourceSound.FILL_GAPS, filters);
   }
 
-  private static Ffmpeg.Command opus(Ffmpeg.Command source, Path file) {
+  private static Ffmpeg.Command opus(Ffmpeg.Command source, FilmRates rates, Path file) {
     return source.options(
         "-c:a libopus -vbr off -frame_duration 20 -b:a %d -map 0 -f data %s",
-        8 * PACKET_BYTES * SOUND_PACKETS_A_SEGMENT, file.getFileName());
+        1_000 * rates.soundKbps(), file.getFileName());
   }
 
   private static long feed(InputStream samples, Ffmpeg encoder) throws IOException {
@@ -189,14 +186,14 @@ public record SoundTrack(Path file, String errors) {
 
   /** The packets of one segment, which are silent once the source's sound has ended. */
   public List<ByteBuffer> packets(int segment) throws IOException {
-    int length = SOUND_PACKETS_A_SEGMENT * PACKET_BYTES;
+    int length = SOUND_PACKETS_A_SEGMENT * packetBytes;
     ByteBuffer bytes;
     try (FileChannel channel = FileChannel.open(file)) {
       bytes = FileRange.read(channel, (long) segment * length, length);
     }
     List<ByteBuffer> packets = new ArrayList<>();
-    for (int at = 0; at < bytes.capacity(); at += PACKET_BYTES) {
-      packets.add(at < bytes.limit() ? bytes.slice(at, PACKET_BYTES) : ByteBuffer.wrap(SILENCE));
+    for (int at = 0; at < bytes.capacity(); at += packetBytes) {
+      packets.add(at < bytes.limit() ? bytes.slice(at, packetBytes) : ByteBuffer.wrap(SILENCE));
     }
     return packets;
   }

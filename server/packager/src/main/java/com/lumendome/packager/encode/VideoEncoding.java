@@ -84,7 +84,7 @@ public record VideoEncoding(
     List<Future<SoundTrack>> encodingSound = new ArrayList<>();
     for (SourceSound source : video.sound().stream().toList()) {
       IntStream.range(0, source.mixes().size())
-          .mapToObj(mix -> pool.job(() -> SoundTrack.encode(video, source, mix, maxSeconds, work)))
+          .mapToObj(mix -> pool.job(() -> SoundTrack.encode(video, source, mix, maxSeconds, ladder.rates(), work)))
           .forEach(encodingSound::add);
     }
     double[] trialBytes = trialBytes();
@@ -220,7 +220,7 @@ public record VideoEncoding(
       throws IOException {
     Future<List<CodedTile>> base =
         pool.job(
-            new BaseEncoder(encoder, second, ladder.widths().get(BASE_LEVEL), sound)
+            new BaseEncoder(encoder, second, ladder, sound)
                 ::encodeAndMeasure);
     List<Future<List<List<CodedTile>>>> rows =
         IntStream.range(0, ROWS)

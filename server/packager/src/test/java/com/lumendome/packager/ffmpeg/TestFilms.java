@@ -110,12 +110,17 @@ public final class TestFilms {
     return Double.POSITIVE_INFINITY;
   }
 
-  /** An Ogg page (RFC 3533) with one packet of under 255 bytes. */
+  /** An Ogg page (RFC 3533) with one packet. */
   private static byte[] page(int number, ByteBuffer packet) {
-    ByteBuffer page = ByteBuffer.allocate(28 + packet.remaining()).order(LITTLE_ENDIAN);
+    int laces = packet.remaining() / 255 + 1;
+    ByteBuffer page = ByteBuffer.allocate(27 + laces + packet.remaining()).order(LITTLE_ENDIAN);
     page.put("OggS\0".getBytes(US_ASCII)).put((byte) (number == 0 ? 2 : 0));
     page.putLong(960L * Math.max(0, number - 1)).putInt(1).putInt(number).putInt(0);
-    page.put((byte) 1).put((byte) packet.remaining()).put(packet.duplicate());
+    page.put((byte) laces);
+    for (int left = packet.remaining(); left >= 0; left -= 255) {
+ page.put((byte) Math.min(left, 255));
+}
+ page.put(packet.duplicate());
     int crc = 0;
     for (byte next : page.array()) {
       crc ^= next << 24;

@@ -1,5 +1,6 @@
 package com.lumendome.packager.source;
 
+import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.packager.ffmpeg.TestFilms.H264;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -478,7 +479,7 @@ class BroadcastFilesTest {
 
   private FloatBuffer samples(SourceVideo video) throws IOException {
     assertThat(video.sound()).isPresent();
-    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 60, folder);
+    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 60, FilmRates.USUAL, folder);
     List<ByteBuffer> packets = new ArrayList<>();
     for (int segment = 0; segment < track.seconds(); segment++) {
       packets.addAll(track.packets(segment));

@@ -1,5 +1,6 @@
 package com.lumendome.packager.source;
 
+import com.lumendome.packager.encode.FilmRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
@@ -86,7 +87,7 @@ class MisreadFilmsTest {
       disk.failEachRead(
           () ->
               Files.readAllBytes(
-                  SoundTrack.encode(video, video.sound().orElseThrow(), 0, 3, work).file()));
+                  SoundTrack.encode(video, video.sound().orElseThrow(), 0, 3, FilmRates.USUAL, work).file()));
     }
 
     private static Digest digest(Optional<RawSecond> second) throws IOException {

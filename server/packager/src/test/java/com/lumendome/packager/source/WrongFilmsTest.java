@@ -1,5 +1,6 @@
 package com.lumendome.packager.source;
 
+import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.packager.ffmpeg.TestFilms.H264;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -90,7 +91,7 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve(name), PICTURE, SOUND, STREAMED, late));
 
     assertThat(video.seconds()).isEqualTo(6);
-    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, folder).seconds())
+    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder).seconds())
         .isBetween(6.0, 6.2);
   }
 
@@ -161,7 +162,7 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve("film.mkv"), PICTURE, SOUND, H264, late));
 
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 4_000, folder),
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 4_000, FilmRates.USUAL, folder),
         "its sound drops out for");
   }
 
@@ -225,7 +226,7 @@ class WrongFilmsTest {
   void soundThatCannotBeReadToItsEndIsNotFilledWithSilence() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, folder),
+        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder),
         "it should last 6.0 s");
   }
 
@@ -349,7 +350,7 @@ class WrongFilmsTest {
     SourceVideo video =
         SourceVideo.probe(
             TestFilms.make(folder.resolve("film.mov"), PICTURE, String.join(" ", options)));
-    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 0, 2, folder);
+    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 0, 2, FilmRates.USUAL, folder);
     List<ByteBuffer> packets =
         Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
     return TestFilms.samples(folder, packets);
