@@ -1,6 +1,5 @@
 package com.lumendome.packager;
 
-import com.lumendome.packager.encode.FilmRates;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import com.lumendome.packager.container.SphereTurn;
 import com.lumendome.packager.container.TransportStream;
 import com.lumendome.packager.encode.AccessUnits;
 import com.lumendome.packager.encode.Distortion;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.source.FilmLayout;
 import com.lumendome.packager.source.SourcePicture;
@@ -48,7 +48,8 @@ public final class FfmpegOutputs {
         SourcePicture.of(
             stream, stream, new SphereTags(stream.toString(), ""), FilmLayout.AS_TAGGED);
     int width =
-        LadderCalibration.forSource(picture.detail(), picture.eyes(), picture.cover(), FilmRates.USUAL, false)
+        LadderCalibration.forSource(
+                picture.detail(), picture.eyes(), picture.cover(), FilmRates.USUAL, false)
             .widths()
             .getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);

@@ -1,6 +1,5 @@
 package com.lumendome.packager;
 
-import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -19,6 +18,7 @@ import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.encode.ClipEncoder;
 import com.lumendome.packager.encode.EncodingPool;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.encode.VideoEncoding;
@@ -135,7 +135,11 @@ public final class VideoShow implements ShowMaker {
     SourcePicture picture = video.picture();
     ladder =
         LadderCalibration.forSource(
-            Math.max(picture.detail(), encoder.leastWidth()), picture.eyes(), picture.cover(), rates, encoding < ENCODING_OF_070);
+            Math.max(picture.detail(), encoder.leastWidth()),
+            picture.eyes(),
+            picture.cover(),
+            rates,
+            encoding < ENCODING_OF_070);
     // A manifest checks the title and the length.
     var _ =
         new Manifest(
@@ -188,7 +192,8 @@ public final class VideoShow implements ShowMaker {
   }
 
   private VideoShow as(int earlierEncoding, FilmLayout told) throws IOException {
-    return new VideoShow(title, video.file(), length, codec, told, FilmRates.EARLIER, earlierEncoding, _ -> {});
+    return new VideoShow(
+        title, video.file(), length, codec, told, FilmRates.EARLIER, earlierEncoding, _ -> {});
   }
 
   @Override
@@ -242,7 +247,8 @@ public final class VideoShow implements ShowMaker {
           List<SoundTrack> tracks = new ArrayList<>();
           for (SourceSound sound : video.sound().filter(_ -> loopsSound()).stream().toList()) {
             for (int mix = 0; mix < sound.mixes().size(); mix++) {
-              tracks.add(SoundTrack.looped(video, sound, mix, encoded, seconds(), ladder.rates(), work));
+              tracks.add(
+                  SoundTrack.looped(video, sound, mix, encoded, seconds(), ladder.rates(), work));
             }
           }
           new FilmLoop(folder, video.frameRate(), encoded, tracks).fill(seconds());

@@ -60,11 +60,9 @@ public record FailingDisk(Path film) {
   }
 
   static void main(String[] arguments) throws Exception {
-    Class.forName(arguments[0])
-        .asSubclass(Story.class)
-        .getDeclaredConstructor()
-        .newInstance()
-        .play(new FailingDisk(Path.of(arguments[1])));
+    var story = Class.forName(arguments[0]).asSubclass(Story.class).getDeclaredConstructor();
+    story.setAccessible(true);
+    story.newInstance().play(new FailingDisk(Path.of(arguments[1])));
   }
 
   /** Whichever read fails, the work must give what it does on a sound disk, or blame the disk. */

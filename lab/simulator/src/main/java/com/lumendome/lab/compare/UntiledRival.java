@@ -1,6 +1,5 @@
 package com.lumendome.lab.compare;
 
-import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.lab.viewer.SimulatedViewer.FRAMES_PER_SECOND;
 import static com.lumendome.lab.viewer.SimulatedViewer.SLOW_LINK_MBPS;
 
@@ -16,6 +15,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Trace;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.packager.encode.FilmRates;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

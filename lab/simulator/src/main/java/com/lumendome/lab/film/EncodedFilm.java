@@ -107,8 +107,10 @@ public final class EncodedFilm {
 
   private Master master() throws IOException {
     VideoShow maker = maker(OptionalInt.of(table.seconds()));
-    // An earlier encoding's recipe names the same frames, and stays when the tiles' encoder changes.
-    return new Master(maker.frames(), format, table.seconds(), maker.earlierReleases().getFirst().recipe());
+    // An earlier encoding's recipe names the same frames, and stays when the tiles' encoder
+    // changes.
+    return new Master(
+        maker.frames(), format, table.seconds(), maker.earlierReleases().getFirst().recipe());
   }
 
   private VideoShow maker(OptionalInt seconds) throws IOException {

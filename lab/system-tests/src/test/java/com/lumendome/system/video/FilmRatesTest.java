@@ -1,13 +1,13 @@
 package com.lumendome.system.video;
 
-import com.lumendome.media.Chunks;
-import com.lumendome.media.SegmentIndex;
-import com.lumendome.media.Grid;
-import com.lumendome.origin.storage.ShowFolder;
-import com.lumendome.system.cluster.InProcess;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.media.Chunks;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.system.cluster.InProcess;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -47,12 +47,20 @@ class FilmRatesTest {
     assertThat(IntStream.range(1, Grid.LEVELS).mapToObj(level -> kbps(chosen, level)).toList())
         .isSorted();
 
-    List<String> top = List.of(said.lines().filter(it -> it.startsWith("  5 ")).findAny().orElseThrow().strip().split(" +"));
+    List<String> top =
+        List.of(
+            said.lines()
+                .filter(it -> it.startsWith("  5 "))
+                .findAny()
+                .orElseThrow()
+                .strip()
+                .split(" +"));
     SegmentIndex index = chosen.readIndex(0);
     assertThat(top.get(1)).isEqualTo("576");
     assertThat(Double.parseDouble(top.get(2))).isCloseTo(kbps(chosen, 5), within(8.0));
     // The noise is the same everywhere.
-    assertThat(Double.parseDouble(top.get(3))).isCloseTo(Grid.psnrDb(index.mse(30, 5)), within(1.0));
+    assertThat(Double.parseDouble(top.get(3)))
+        .isCloseTo(Grid.psnrDb(index.mse(30, 5)), within(1.0));
   }
 
   @Test
@@ -61,7 +69,8 @@ class FilmRatesTest {
     assertThat(publish(2, "--sound-kbps=161")).contains("even");
     assertThat(publish(2, "--base-kbps=0")).contains("the base layer must be");
     assertThat(publish(2, "--top-kbps=80")).contains("the top level must be");
-    assertThat(InProcess.lumen(folder.resolve("cluster.yaml"), 2, "publish", "a", "--top-kbps=9000"))
+    assertThat(
+            InProcess.lumen(folder.resolve("cluster.yaml"), 2, "publish", "a", "--top-kbps=9000"))
         .contains("goes only with --video");
   }
 

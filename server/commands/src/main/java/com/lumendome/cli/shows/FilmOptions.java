@@ -1,10 +1,9 @@
 package com.lumendome.cli.shows;
 
-import java.util.OptionalInt;
-import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.FilmPart;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.source.EyeLayout;
 import com.lumendome.packager.source.FilmLayout;
 import com.lumendome.packager.source.SoundLayout;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParseResult;
@@ -28,8 +28,8 @@ final class FilmOptions {
           "--left-eye-only",
           "--sound",
           "--base-kbps",
- "--top-kbps",
- "--sound-kbps",
+          "--top-kbps",
+          "--sound-kbps",
           "--part",
           "--join",
           "--parts-folder");

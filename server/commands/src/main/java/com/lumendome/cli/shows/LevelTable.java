@@ -1,14 +1,14 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.node.ops.Table;
-import com.lumendome.packager.encode.Distortion;
-import com.lumendome.media.SegmentIndex;
-import com.lumendome.media.Grid;
-import com.lumendome.media.VideoFormat;
-import com.lumendome.media.Manifest;
-import com.lumendome.origin.storage.ShowFolder;
 import static com.lumendome.node.ops.Table.cell;
 
+import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.node.ops.Table;
+import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.packager.encode.Distortion;
 import java.io.IOException;
 import java.util.Objects;
 
@@ -25,7 +25,8 @@ final class LevelTable {
       SegmentIndex index = show.readIndex(segment);
       for (int tile = 0; tile < Grid.TILES; tile++) {
         // The black half of VR180 would flatter every level. It must not leave a black film none.
-        boolean empty = Grid.psnrDb(index.mse(tile, Grid.BASE_LEVEL)) > Distortion.MAX_PSNR_DB - 0.1;
+        boolean empty =
+            Grid.psnrDb(index.mse(tile, Grid.BASE_LEVEL)) > Distortion.MAX_PSNR_DB - 0.1;
         double weight = solidAngle(tile / Grid.COLUMNS) * (empty ? 1e-9 : 1);
         area += weight;
         for (int level = 0; level < Grid.LEVELS; level++) {

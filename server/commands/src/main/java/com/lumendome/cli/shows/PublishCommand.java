@@ -1,7 +1,5 @@
 package com.lumendome.cli.shows;
 
-import java.io.PrintWriter;
-import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -22,6 +20,7 @@ import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.publishing.SyntheticShow;
 import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.origin.storage.UploadLock;
@@ -36,6 +35,7 @@ import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -278,7 +278,7 @@ public final class PublishCommand implements Callable<Integer> {
         given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
         film.codec,
         film.layout(),
- film.rates(),
+        film.rates(),
         this::note);
   }
 

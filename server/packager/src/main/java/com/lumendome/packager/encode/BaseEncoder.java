@@ -87,7 +87,10 @@ public record BaseEncoder(
   private int pictureBytes(int soundBytes) {
     return ladder.earlier()
         ? encoder.baseBytes() - soundBytes
-        : ladder.rates().baseKbps().stream().map(FilmRates::bytes).findAny().orElse(encoder.baseBytes() - USUAL_SOUND_BYTES);
+        : ladder.rates().baseKbps().stream()
+            .map(FilmRates::bytes)
+            .findAny()
+            .orElse(encoder.baseBytes() - USUAL_SOUND_BYTES);
   }
 
   private int width() {

@@ -20,7 +20,8 @@ import java.util.stream.IntStream;
  * @param cover half a sphere gets half the bytes
  * @param earlier whether to give the bytes of a release before 0.7.0, which alone mend its shows
  */
-public record LadderCalibration(List<Integer> widths, SphereCover cover, FilmRates rates, boolean earlier) {
+public record LadderCalibration(
+    List<Integer> widths, SphereCover cover, FilmRates rates, boolean earlier) {
   private static final int MAX_BASE_WIDTH = 1_920;
 
   /** Two eyes of this width have about the pixels of one of that. */
@@ -44,7 +45,8 @@ public record LadderCalibration(List<Integer> widths, SphereCover cover, FilmRat
   private static final int MAX_SAMPLES = 24;
 
   /** {@code detail} is the source's width, which is rounded up so that none is lost. */
-  public static LadderCalibration forSource(int detail, int eyes, SphereCover cover, FilmRates rates, boolean earlier) {
+  public static LadderCalibration forSource(
+      int detail, int eyes, SphereCover cover, FilmRates rates, boolean earlier) {
     // The margin keeps 3841 pixels from becoming 4032.
     int top = roundUp(Math.clamp(detail - detail / 100, 1, VideoFormat.MAX_WIDTH));
     return new LadderCalibration(
@@ -57,7 +59,9 @@ public record LadderCalibration(List<Integer> widths, SphereCover cover, FilmRat
                             ? roundUp(top / 2)
                             : top)
             .toList(),
-        cover, rates, earlier);
+        cover,
+        rates,
+        earlier);
   }
 
   /** The seconds to try, evenly spread. */
@@ -82,14 +86,15 @@ public record LadderCalibration(List<Integer> widths, SphereCover cover, FilmRat
             > sphereBytes(level) * cover.shape / 2.0) {
       crf += 0.25;
     }
-    return new Rendition(
-        widths.get(level), crf, MAX_TILE_RATIO * sphereBytes(level) / Grid.TILES);
+    return new Rendition(widths.get(level), crf, MAX_TILE_RATIO * sphereBytes(level) / Grid.TILES);
   }
 
   private int sphereBytes(int level) {
     return earlier
         ? Grid.sphereBytes(level)
-        : Math.min(level == TOP_LEVEL ? Integer.MAX_VALUE : Grid.sphereBytes(level), FilmRates.bytes(rates.topKbps()) >> (TOP_LEVEL - level));
+        : Math.min(
+            level == TOP_LEVEL ? Integer.MAX_VALUE : Grid.sphereBytes(level),
+            FilmRates.bytes(rates.topKbps()) >> (TOP_LEVEL - level));
   }
 
   /** What a mean second will cost. */

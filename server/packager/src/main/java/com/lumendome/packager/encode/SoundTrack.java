@@ -42,12 +42,15 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
       Pattern.compile("Failed to compensate for timestamp delta of ([0-9]+)");
 
   public static SoundTrack encode(
-      SourceVideo video, SourceSound sound, int mix, int maxSeconds, FilmRates rates, Path work) throws IOException {
+      SourceVideo video, SourceSound sound, int mix, int maxSeconds, FilmRates rates, Path work)
+      throws IOException {
     Path file = work.resolve("sound" + mix);
     Ffmpeg.Command encoder =
         inStep("atrim=start_sample=" + ENCODER_DELAY_SAMPLES + ",apad=pad_dur=0.1");
     return new SoundTrack(
-            file, rates.soundPacketBytes(), decodeInto(opus(encoder, rates, file), video, sound, mix, maxSeconds, work))
+            file,
+            rates.soundPacketBytes(),
+            decodeInto(opus(encoder, rates, file), video, sound, mix, maxSeconds, work))
         .checked(video, sound, maxSeconds);
   }
 
@@ -56,7 +59,13 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
    * again: Opus predicts each packet's energy from the last, and the first was made from none.
    */
   public static SoundTrack looped(
-      SourceVideo video, SourceSound sound, int mix, int loopSeconds, int seconds, FilmRates rates, Path work)
+      SourceVideo video,
+      SourceSound sound,
+      int mix,
+      int loopSeconds,
+      int seconds,
+      FilmRates rates,
+      Path work)
       throws IOException {
     Ffmpeg.Command samples = inStep("anull").options("-f f32le loop%d", mix);
     String errors = decodeInto(samples, video, sound, mix, loopSeconds, work);
@@ -71,7 +80,8 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
                 "-stream_loop -1 -f f32le -ar %d -ac 2 -i loop%d", VideoFormat.SAMPLE_RATE, mix)
             .options("-af atrim=start_sample=%d -t %d", ENCODER_DELAY_SAMPLES, seconds + 1);
     opus(encoder, rates, file).run(work);
-    return new SoundTrack(file, rates.soundPacketBytes(), errors).checked(video, sound, loopSeconds);
+    return new SoundTrack(file, rates.soundPacketBytes(), errors)
+        .checked(video, sound, loopSeconds);
   }
 
   /** Whether it stands in for a packet after the end of the film's sound. */

@@ -84,7 +84,11 @@ public record VideoEncoding(
     List<Future<SoundTrack>> encodingSound = new ArrayList<>();
     for (SourceSound source : video.sound().stream().toList()) {
       IntStream.range(0, source.mixes().size())
-          .mapToObj(mix -> pool.job(() -> SoundTrack.encode(video, source, mix, maxSeconds, ladder.rates(), work)))
+          .mapToObj(
+              mix ->
+                  pool.job(
+                      () ->
+                          SoundTrack.encode(video, source, mix, maxSeconds, ladder.rates(), work)))
           .forEach(encodingSound::add);
     }
     double[] trialBytes = trialBytes();
@@ -219,9 +223,7 @@ public record VideoEncoding(
   private void encode(RawSecond second, int segment, List<Rendition> sharp, List<ByteBuffer> sound)
       throws IOException {
     Future<List<CodedTile>> base =
-        pool.job(
-            new BaseEncoder(encoder, second, ladder, sound)
-                ::encodeAndMeasure);
+        pool.job(new BaseEncoder(encoder, second, ladder, sound)::encodeAndMeasure);
     List<Future<List<List<CodedTile>>>> rows =
         IntStream.range(0, ROWS)
             .mapToObj(

@@ -31,7 +31,10 @@ class SvtAv1Test {
     SourceVideo video =
         SourceVideo.probe(
             film, new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false));
-    Rendition coarsest = LadderCalibration.forSource(768, 2, SphereCover.WHOLE, FilmRates.USUAL, false).trials().getLast();
+    Rendition coarsest =
+        LadderCalibration.forSource(768, 2, SphereCover.WHOLE, FilmRates.USUAL, false)
+            .trials()
+            .getLast();
     RawSecond second = SourceDecoder.sample(video, 768, folder, 1).orElseThrow();
 
     assertThat(new RowEncoder(new SvtAv1(), second, 1, List.of(coarsest)).encode().getFirst())

@@ -118,9 +118,9 @@ public final class TestFilms {
     page.putLong(960L * Math.max(0, number - 1)).putInt(1).putInt(number).putInt(0);
     page.put((byte) laces);
     for (int left = packet.remaining(); left >= 0; left -= 255) {
- page.put((byte) Math.min(left, 255));
-}
- page.put(packet.duplicate());
+      page.put((byte) Math.min(left, 255));
+    }
+    page.put(packet.duplicate());
     int crc = 0;
     for (byte next : page.array()) {
       crc ^= next << 24;

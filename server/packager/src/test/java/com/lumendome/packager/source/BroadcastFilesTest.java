@@ -1,6 +1,5 @@
 package com.lumendome.packager.source;
 
-import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.packager.ffmpeg.TestFilms.H264;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.packager.VideoShow;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.ffmpeg.TestFilms;
 import java.io.IOException;
@@ -479,7 +479,8 @@ class BroadcastFilesTest {
 
   private FloatBuffer samples(SourceVideo video) throws IOException {
     assertThat(video.sound()).isPresent();
-    SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 60, FilmRates.USUAL, folder);
+    SoundTrack track =
+        SoundTrack.encode(video, video.sound().get(), 0, 60, FilmRates.USUAL, folder);
     List<ByteBuffer> packets = new ArrayList<>();
     for (int segment = 0; segment < track.seconds(); segment++) {
       packets.addAll(track.packets(segment));

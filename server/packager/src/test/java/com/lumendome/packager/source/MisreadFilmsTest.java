@@ -1,6 +1,5 @@
 package com.lumendome.packager.source;
 
-import com.lumendome.packager.encode.FilmRates;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Digest;
@@ -9,6 +8,7 @@ import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.packager.FailingDisk;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.container.PacketListing;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.ffmpeg.TestFilms;
 import java.io.IOException;
@@ -87,7 +87,8 @@ class MisreadFilmsTest {
       disk.failEachRead(
           () ->
               Files.readAllBytes(
-                  SoundTrack.encode(video, video.sound().orElseThrow(), 0, 3, FilmRates.USUAL, work).file()));
+                  SoundTrack.encode(video, video.sound().orElseThrow(), 0, 3, FilmRates.USUAL, work)
+                      .file()));
     }
 
     private static Digest digest(Optional<RawSecond> second) throws IOException {

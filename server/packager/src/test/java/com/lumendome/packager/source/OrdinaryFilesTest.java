@@ -1,11 +1,11 @@
 package com.lumendome.packager.source;
 
-import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.packager.ffmpeg.TestFilms.H264;
 import static com.lumendome.packager.ffmpeg.TestFilms.SOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.ffmpeg.TestFilms;
@@ -289,7 +289,10 @@ class OrdinaryFilesTest {
         SourceVideo.probe(file, new FilmLayout(Optional.empty(), Optional.empty(), true));
     assertThat(video.frameRate()).isEqualTo(film.frameRate());
     assertThat(video.seconds()).isEqualTo(2);
-    assertThat(LadderCalibration.forSource(video.picture().detail(), 1, SphereCover.WHOLE, FilmRates.USUAL, false).widths())
+    assertThat(
+            LadderCalibration.forSource(
+                    video.picture().detail(), 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+                .widths())
         .containsOnly(WIDTH);
 
     List<ByteBuffer> top = topRows(video);
@@ -303,7 +306,8 @@ class OrdinaryFilesTest {
 
     assertThat(video.sound().isEmpty()).isEqualTo(Double.isNaN(film.toneS()));
     if (video.sound().isPresent()) {
-      SoundTrack track = SoundTrack.encode(video, video.sound().get(), 0, 2, FilmRates.USUAL, folder);
+      SoundTrack track =
+          SoundTrack.encode(video, video.sound().get(), 0, 2, FilmRates.USUAL, folder);
       List<ByteBuffer> packets = new ArrayList<>(track.packets(0));
       packets.addAll(track.packets(1));
       FloatBuffer samples = TestFilms.samples(folder, packets);

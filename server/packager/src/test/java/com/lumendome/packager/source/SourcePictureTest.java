@@ -1,10 +1,10 @@
 package com.lumendome.packager.source;
 
-import com.lumendome.packager.encode.FilmRates;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.packager.container.SphereTags;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.ffmpeg.TestFilms;
 import java.io.IOException;
@@ -83,9 +83,13 @@ class SourcePictureTest {
 
   @Test
   void theLevelsKeepTheDetailUpTo8K() {
-    assertThat(LadderCalibration.forSource(4096, 1, SphereCover.WHOLE, FilmRates.USUAL, false).widths())
+    assertThat(
+            LadderCalibration.forSource(4096, 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+                .widths())
         .containsExactly(1920, 4224, 4224, 4224, 4224, 4224);
-    assertThat(LadderCalibration.forSource(11_000, 1, SphereCover.WHOLE, FilmRates.USUAL, false).widths())
+    assertThat(
+            LadderCalibration.forSource(11_000, 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+                .widths())
         .containsExactly(1920, 3840, 3840, 7680, 7680, 7680);
   }
 

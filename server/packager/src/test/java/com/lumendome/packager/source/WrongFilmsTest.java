@@ -1,6 +1,5 @@
 package com.lumendome.packager.source;
 
-import com.lumendome.packager.encode.FilmRates;
 import static com.lumendome.packager.ffmpeg.TestFilms.H264;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.media.BadInputException;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.packager.VideoShow;
+import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.ffmpeg.TestFilms;
@@ -91,7 +91,9 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve(name), PICTURE, SOUND, STREAMED, late));
 
     assertThat(video.seconds()).isEqualTo(6);
-    assertThat(SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder).seconds())
+    assertThat(
+            SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder)
+                .seconds())
         .isBetween(6.0, 6.2);
   }
 
@@ -162,7 +164,9 @@ class WrongFilmsTest {
         SourceVideo.probe(TestFilms.make(folder.resolve("film.mkv"), PICTURE, SOUND, H264, late));
 
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 4_000, FilmRates.USUAL, folder),
+        () ->
+            SoundTrack.encode(
+                video, video.sound().orElseThrow(), 0, 4_000, FilmRates.USUAL, folder),
         "its sound drops out for");
   }
 
@@ -226,7 +230,8 @@ class WrongFilmsTest {
   void soundThatCannotBeReadToItsEndIsNotFilledWithSilence() throws IOException {
     SourceVideo video = halvedAfterItsProbe();
     assertRefused(
-        () -> SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder),
+        () ->
+            SoundTrack.encode(video, video.sound().orElseThrow(), 0, 100, FilmRates.USUAL, folder),
         "it should last 6.0 s");
   }
 
@@ -350,7 +355,8 @@ class WrongFilmsTest {
     SourceVideo video =
         SourceVideo.probe(
             TestFilms.make(folder.resolve("film.mov"), PICTURE, String.join(" ", options)));
-    SoundTrack track = SoundTrack.encode(video, video.sound().orElseThrow(), 0, 2, FilmRates.USUAL, folder);
+    SoundTrack track =
+        SoundTrack.encode(video, video.sound().orElseThrow(), 0, 2, FilmRates.USUAL, folder);
     List<ByteBuffer> packets =
         Stream.concat(track.packets(0).stream(), track.packets(1).stream()).toList();
     return TestFilms.samples(folder, packets);
