@@ -43,7 +43,7 @@ public final class LostChanges implements ControlPart, DenialHolder {
         .findFirst()
         .map(
             first ->
-                "a restore lost %d of your changes, which 'lumen control lost' lists. The first: %s"
+                "%d of your changes were lost in a restore or an upgrade, which 'lumen control lost' lists. The first: %s"
                     .formatted(texts.size(), first));
   }
 

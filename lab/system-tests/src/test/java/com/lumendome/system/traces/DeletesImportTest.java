@@ -72,6 +72,7 @@ class DeletesImportTest {
       assertThat(club.lumen(3, "upgrade finish", STOPPED))
           .contains("chunks of 'dan'", "--show " + DISPUTED);
       club.lumen(0, "upgrade finish", STOPPED);
+      assertThat(club.lumen(0, "control lost")).contains("chunks of 'dan'", "--show " + DISPUTED);
       assertThat(club.lumen(3, "traces export", "--out", folder + "/disputed"))
           .contains("--show " + DISPUTED);
       assertThat(held(club)).containsExactlyInAnyOrder("bob", "cyd", "dan");

@@ -48,6 +48,16 @@ public sealed interface ErasureChange {
       Json.requirePresent(show, era);
     }
 
+    /**
+     * The delete that follows this generation. Its step is random, so that a restored log does not
+     * use the generation of a delete that it has lost, and take that one's later chunks for its own.
+     */
+    public static EraseShow after(String show, int generation) {
+      int last = Math.max(generation, Erasures.FIRST_GENERATION);
+      int room = Math.clamp((Erasures.MAX_GENERATION - last) / 1_000, 1, 4_000);
+      return before(show, last + 1 + new SecureRandom().nextInt(room));
+    }
+
     public static EraseShow before(String show, int generation) {
       return new EraseShow(show, generation, "%016x".formatted(new SecureRandom().nextLong()));
     }

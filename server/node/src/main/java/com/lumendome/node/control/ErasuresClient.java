@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.control.LostChanges;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.client.ControlClient;
@@ -103,6 +104,11 @@ public final class ErasuresClient implements AutoCloseable {
   /** Returns its index, or throws as {@link com.lumendome.control.Outcome#orThrow} does. */
   public long commit(ErasureChange change) {
     return change.proposeTo(log).join().orThrow().index();
+  }
+
+  /** Keeps a question for the operator, which {@code lumen status} repeats until it is dismissed. */
+  public void ask(String text) {
+    log.propose(LostChanges.KIND, LostChanges.noting(text)).join().orThrow();
   }
 
   private static IOException unread(Exception cause) {

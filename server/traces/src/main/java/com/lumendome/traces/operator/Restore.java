@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -110,6 +111,18 @@ public final class Restore {
               && !here.held().containsAll(backedUp);
       return maybeThose || backedUp.stream().anyMatch(isErased) ? DOUBTFUL : RESTORED;
     }
+
+    /**
+     * For a backup of this very cluster. If the log has never heard of its era, then the log was
+     * lost or put back since, and a delete in this log may have been meant for those chunks.
+     */
+    static Verdict ofOwn(Set<String> backedUp, ShowEras here) {
+      Verdict verdict = of(backedUp, here);
+      boolean deletedHere = here.generation() >= Erasures.FIRST_GENERATION;
+      return verdict == RESTORED && deletedHere && Collections.disjoint(backedUp, here.held())
+          ? DOUBTFUL
+          : verdict;
+    }
   }
 
   /** The eras are read last, so no chunk of an erased one can be sent in a later generation. */
@@ -123,6 +136,10 @@ public final class Restore {
   private final Set<Digest> shows = new HashSet<>();
   private final List<String> doubts = new ArrayList<>();
   private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
+
+  /** Whether the backup was made in this cluster, or with its keys. */
+  private final boolean own;
+
   private volatile Known known;
   private long erased;
   private long banned;
@@ -136,6 +153,9 @@ public final class Restore {
     backedUp = backup.deletes();
     client.beginDeleting();
     known = learn();
+    own =
+        known.log.cluster().equals(backup.summary().cluster())
+            || client.authority().equals(backup.summary().authority());
   }
 
   /**
@@ -210,10 +230,7 @@ public final class Restore {
   /**
    * A ban is final, and erases viewing records, so it waits until it is known whose the name is.
    */
-  private boolean areOurViewers(Set<Ban> news) throws IOException {
-    boolean own =
-        known.log.cluster().equals(backup.summary().cluster())
-            || client.authority().equals(backup.summary().authority());
+  private boolean areOurViewers(Set<Ban> news) {
     if (choices.viewers().isEmpty() && !own && !news.isEmpty()) {
       doubts.add(
           "the backup may be another cluster's, so %d of its deletes of viewers were not repeated here, such as that of '%s'. Run it again with --viewers same if the names are the same people's here, or else with --viewers other"
@@ -266,7 +283,7 @@ public final class Restore {
     }
     String id = show.toString();
     Set<String> eras = backup.erasOf(id, backedUp);
-    Verdict verdict = Verdict.of(eras, now.log.of(id));
+    Verdict verdict = own ? Verdict.ofOwn(eras, now.log.of(id)) : Verdict.of(eras, now.log.of(id));
     // Its log had lost a delete, so chunks from after it carry the name of the era before.
     boolean contradictsItself = !Collections.disjoint(eras, backedUp.erased(id));
     return verdict == Verdict.DELETED && contradictsItself ? Verdict.DOUBTFUL : verdict;
@@ -281,7 +298,7 @@ public final class Restore {
       Verdict verdict = verdict(show, known);
       if (verdict == Verdict.BLOCKED) {
         doubts.add(
-            "show %s was left out, since the stores may hold traces of it that are known as deleted, as from an earlier backup. Run 'lumen traces delete' with --show %s, and restore again. To keep them, add --despite-delete %s"
+            "show %s was left out, since the stores may hold traces of it that are known as deleted, as from an earlier backup. Run 'lumen traces delete' with --show %s, unless you want to keep them, and restore again with --despite-delete %s"
                 .formatted(show, show, show));
       } else if (verdict == Verdict.DOUBTFUL && shows.contains(show)) {
         doubts.add(

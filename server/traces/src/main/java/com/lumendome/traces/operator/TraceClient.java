@@ -223,7 +223,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
     long chunks = countOnce(byGroup, () -> List.of(Layout.chunksOf(show)), Ledger.MOST_COUNTED);
-    long index = erasures.commit(EraseShow.before(show.toString(), generation + 1));
+    long index = erasures.commit(EraseShow.after(show.toString(), generation));
     Set<String> erased = erasures.summary().of(show.toString()).erased();
     confirm(
         new DeleteList().addErased(show.toString(), erased),

@@ -1,5 +1,6 @@
 package com.lumendome.traces.server;
 
+import com.lumendome.traces.upgrade.OldStoreWitness;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlLog;
@@ -85,6 +86,8 @@ public final class TraceServer implements PeerMachine {
                         .formatted(damage)));
     this.log = ControlServer.follow(node);
     this.witness = new RestartWitness(node.dataFolder());
+    OldStoreWitness.spend(OldStoreWitness.HOME, node.dataFolder())
+        .ifPresent(ProgressWitness.of(witness)::keep);
     this.store =
         new TraceStore(
             new StoreConfig(

@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.traces.Deletes;
 import com.lumendome.control.ControlLog;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -79,6 +80,15 @@ final class ErasureFollower {
   /** Whether the log is in force, and does not own this disk. */
   boolean isStranger() {
     return stranger;
+  }
+
+  /** Whether the disk holds a delete of a show that the log may have lost in a restore. */
+  boolean mayBeAhead() {
+    Deletes disk = ledger.deletes();
+    return disk.wholeShows().stream()
+        .filter(show -> disk.generation(show) >= Erasures.FIRST_GENERATION)
+        .anyMatch(
+            show -> !log.caughtUp() || disk.generation(show) > Erasures.in(log).generation(show));
   }
 
   /** The lineage for a group that begins empty, once the cluster's id is known. */

@@ -69,7 +69,15 @@ final class Readiness {
   }
 
   boolean isCurrent() {
-    return caughtUp && !isReplaced() && enrolment.hasDeletes() && erasures.unwritten() == 0;
+    return caughtUp && !isReplaced() && !isFromLostHistory() && enrolment.hasDeletes() && erasures.unwritten() == 0;
+  }
+
+  /**
+   * Whether the group has saved on without this disk, whose delete of a show would erase that. It
+   * then exchanges nothing with its peers.
+   */
+  boolean isFromLostHistory() {
+    return !(left.admitsOwnDisk() && right.admitsOwnDisk()) && erasures.mayBeAhead();
   }
 
   @Nullable String obstacle(boolean hasRoom, boolean sealed, long nowUs) {
@@ -80,6 +88,9 @@ final class Readiness {
     if (misplacedBy.isPresent()) {
       return "the map of %s gives it another address. Stop it if the store has moved away, or else apply the map"
           .formatted(misplacedBy.get().name());
+    }
+    if (isFromLostHistory() && disagreement().isEmpty()) {
+      return "another disk has run under its id, and this one holds a delete that the control log does not confirm. If that lasts, give it the other disk or an empty folder";
     }
     if (erasures.isStranger()) {
       return STRANGER;

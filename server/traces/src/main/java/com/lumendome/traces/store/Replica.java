@@ -184,7 +184,7 @@ final class Replica {
         && !admitsOwnDisk();
   }
 
-  private boolean admitsOwnDisk() {
+  boolean admitsOwnDisk() {
     Standing theirs = standing();
     return theirs == null || theirs.yourDisk() == DiskClaim.NOBODY || theirs.yourDisk() == ownDisk;
   }

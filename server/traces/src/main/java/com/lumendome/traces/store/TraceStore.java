@@ -227,7 +227,7 @@ public final class TraceStore implements PeerMachine {
     enrolment.synced();
     readiness.update();
     pending.settle(left, right, nowUs);
-    if (!lineage.isStray()) {
+    if (!keepsApart()) {
       left.feed(commit, right, nowUs);
       right.feed(commit, left, nowUs);
     }
@@ -389,7 +389,7 @@ public final class TraceStore implements PeerMachine {
     Replica peer = from.equals(left.name()) ? left : from.equals(right.name()) ? right : null;
     if (peer != null
         && !(message instanceof Status)
-        && (!peer.hasSpoken() || peer.isForeign() || lineage.isStray())) {
+        && (!peer.hasSpoken() || peer.isForeign() || keepsApart())) {
       return;
     }
     switch (message) {
@@ -417,6 +417,10 @@ public final class TraceStore implements PeerMachine {
           peers.send(from, TraceCodec.encode(new MembershipReply(query.number())));
       default -> badMessages++;
     }
+  }
+
+  private boolean keepsApart() {
+    return lineage.isStray() || readiness.isFromLostHistory();
   }
 
   private List<ClockReading> peersClocks(long nowUs) {

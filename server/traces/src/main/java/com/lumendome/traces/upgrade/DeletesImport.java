@@ -116,12 +116,13 @@ public final class DeletesImport {
     BanViewers.inBatches(bans, true).forEach(log::commit);
     known.shows().forEach(show -> log.commit(new RememberErased(show, known.erased(show))));
     inheritedEras.forEach((show, eras) -> log.commit(new RestoreEras(show, eras)));
+    doubts.forEach(log::ask);
     log.commit(new TakeOverStores(lineages, generations));
     if (!doubts.isEmpty()) {
       throw new IOException(
           "the control log has taken over the stores' deletes, but "
               + String.join(". Also, ", doubts)
-              + ". Then run this again");
+              + ". 'lumen control lost' lists that until you dismiss it. Then run this again");
     }
   }
 

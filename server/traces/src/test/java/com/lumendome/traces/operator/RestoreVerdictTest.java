@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.Erasures;
 import static com.lumendome.traces.Chunks.SHOW;
 import static com.lumendome.traces.operator.Restore.Verdict.BLOCKED;
 import static com.lumendome.traces.operator.Restore.Verdict.DELETED;
@@ -28,6 +29,17 @@ class RestoreVerdictTest {
     assertThat(Verdict.of(Set.of("now"), here)).isEqualTo(RESTORED);
     assertThat(Verdict.of(Set.of("elsewhere"), here)).isEqualTo(RESTORED);
     assertThat(Verdict.of(Set.of("elsewhere", "first"), here)).isEqualTo(DOUBTFUL);
+  }
+
+  @Test
+  void anOwnBackupWhoseEraTheLogHasLostIsDoubtedAfterADelete() {
+    ShowEras deleted = new ShowEras(Erasures.FIRST_GENERATION, Set.of("now"), Set.of("first"));
+    assertThat(Verdict.ofOwn(Set.of("lost"), deleted)).isEqualTo(DOUBTFUL);
+    assertThat(Verdict.ofOwn(Set.of("now"), deleted)).isEqualTo(RESTORED);
+    assertThat(Verdict.ofOwn(Set.of("first"), deleted)).isEqualTo(DELETED);
+
+    ShowEras onlyToldOfOne = new ShowEras(0, Set.of("now"), Set.of("first"));
+    assertThat(Verdict.ofOwn(Set.of("lost"), onlyToldOfOne)).isEqualTo(RESTORED);
   }
 
   @Test

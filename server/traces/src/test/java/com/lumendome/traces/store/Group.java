@@ -146,6 +146,11 @@ final class Group {
     committed.add(change);
   }
 
+  /** A restore takes the log back to its start. Every node must restart after that. */
+  void loseLog() {
+    committed.clear();
+  }
+
   void crash(String store) {
     stores.remove(store);
     disks.computeIfAbsent(store, _ -> new MemoryStorage()).crash(random);

@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import java.util.HashMap;
 import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
@@ -39,6 +40,28 @@ class RebuiltClusterTest {
   private static final long OLD_LINEAGE = 61;
 
   private final Group group = new Group(Group.TWO, "", 1);
+
+  @Test
+  void aReplacedDiskWithADeleteThatTheLogHasLostErasesNothing() {
+    Map<String, MemoryStorage> images =
+        new HashMap<>(group.disks);
+    images.replaceAll((_, disk) -> disk.backup());
+    save("a", new ShowDelete(Chunks.SHOW, FIRST_GENERATION).tombstone());
+    MemoryStorage skipped = group.disks.get("c").backup();
+    group.loseLog();
+    group.disks.putAll(images);
+    group.disks.put("c", new MemoryStorage());
+    group.regroup(Group.TWO);
+    group.run(10);
+    save("a", ANN);
+
+    group.restartWith("c", skipped);
+    group.run(15);
+
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(ANN));
+    assertThat(group.health("c").obstacle()).contains("empty folder");
+    save("a", BOB);
+  }
 
   /** They hold a delete that this cluster's log knows nothing of. */
   @ParameterizedTest
