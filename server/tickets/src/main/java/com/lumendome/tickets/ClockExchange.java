@@ -101,7 +101,7 @@ final class ClockExchange implements AutoCloseable {
     node.routes()
         .get(
             PATH,
-            Access.NODE,
+            Access.NODE_OR_OPERATOR,
             _ ->
                 Response.json(
                     new Told(

@@ -93,7 +93,7 @@ public final class NodeAccess {
     ClockExchange.tellWallClock(node);
   }
 
-  /** An origin's time, which dates its tickets and showings. */
+  /** An origin's time, which dates its tickets and showings. A site has the origins' time. */
   public Instant now() {
     return clocks.now();
   }

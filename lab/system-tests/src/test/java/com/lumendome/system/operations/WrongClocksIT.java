@@ -1,5 +1,8 @@
 package com.lumendome.system.operations;
 
+import java.io.IOException;
+import java.util.stream.Stream;
+import com.lumendome.cli.Lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -94,6 +97,29 @@ class WrongClocksIT {
     }
   }
 
+  @Test
+  void aCommandWhoseClockIsWrongEndsNoOrderAndStrandsNoShowing() throws Exception {
+    init();
+    Stream.of("registrar1", "registrar2", "origin1", "s1").forEach(id -> start(id, 0));
+    awaitReady("origin1");
+    awaitReady("s1");
+    InProcess.lumen(file(), 0, "publish", "encore", "--seconds", "2");
+    InProcess.lumen(file(), 0, "publish", "other", "--seconds", "2");
+    InProcess.lumen(file(), 0, "warm", "other", "--no-wait");
+    String at = Instant.now().plusSeconds(600).toString();
+    InProcess.lumen(file(), 0, "showing schedule", "encore", "--name", "gala", "--at", at);
+
+    aDayAhead("warm", file(), "encore", "--no-wait").exitsWith(0);
+    assertThat(aDayAhead("unpublish", file(), "encore").exitsWith(2)).contains("gala");
+
+    assertThat(InProcess.lumen(file(), 0, "warm")).contains("other");
+  }
+
+  private Launched aDayAhead(Object... arguments) throws IOException {
+    ProcessBuilder command = ahead(24 * 60, Launched.java(Lumen.class, arguments));
+    return Launched.start(command, folder);
+  }
+
   private void init() throws Exception {
     assumeTrue(Files.exists(Path.of("/usr/bin/faketime")), "Skipped: no faketime");
     int port = LocalCluster.freePorts(LocalCluster.ports(1));
@@ -102,17 +128,21 @@ class WrongClocksIT {
   }
 
   private Process start(String id, int minutesFast) {
-    List<String> command = new ArrayList<>(List.of("faketime", "-f", "+" + minutesFast + "m"));
-    command.addAll(NodeLauncher.command(ClusterFile.read(file()), file(), id));
-    ProcessBuilder node =
-        new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT);
+    List<String> command = NodeLauncher.command(ClusterFile.read(file()), file(), id);
+    return children.start(ahead(minutesFast, command).redirectError(ProcessBuilder.Redirect.INHERIT));
+  }
+
+  private static ProcessBuilder ahead(int minutes, List<String> program) {
+    List<String> command = new ArrayList<>(List.of("faketime", "-f", "+" + minutes + "m"));
+    command.addAll(program);
+    ProcessBuilder node = new ProcessBuilder(command);
     node.environment().put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     node.environment().put("NO_FAKE_STAT", "1");
     // With that fix, the JVM's timed waits return at once.
     node.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0");
     // Reloading the setting is not safe among threads.
     node.environment().put("FAKETIME_CACHE_DURATION", Integer.toString(Integer.MAX_VALUE));
-    return children.start(node);
+    return node;
   }
 
   private void awaitReady(String id) {

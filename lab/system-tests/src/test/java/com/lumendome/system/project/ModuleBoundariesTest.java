@@ -161,7 +161,7 @@ class ModuleBoundariesTest {
           .resideOutsideOfPackages("com.lumendome.lab..", "com.lumendome.cli..")
           .and()
           .haveNameNotMatching(
-              ".*\\.(ClockExchange|CachedShowFolder|NodeTickets|TicketText|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|CopyLabel|TicketOffice|ShowingOffice|TraceServer|RestartWitness|Warmer|WarmingDesk|SitePlacement)")
+              ".*\\.(ClockExchange|CachedShowFolder|NodeTickets|TicketText|ViewingDesk|NodeTls|CertificateEnd|LiveConfig|KeyMaker|CopyLabel|TicketOffice|ShowingOffice|TraceServer|RestartWitness|RegistrarsTime|SitePlacement)")
           .should()
           .callMethod(System.class, "currentTimeMillis")
           .orShould()

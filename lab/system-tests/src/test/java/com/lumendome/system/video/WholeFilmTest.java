@@ -122,7 +122,7 @@ class WholeFilmTest {
 
     try (ControlClient log = new ControlClient(club.cluster())) {
       Takedown planned = new Takedown(h264, new CatalogueClient(log).resolve(h264).toUnpublish());
-      CatalogueChange change = planned.change(List.of());
+      CatalogueChange change = planned.change(List.of(), Instant.now());
       club.lumen(0, "showing schedule", shown, "--name=gala", "--in-s=500");
 
       Outcome outcome = change.proposeTo(log).join();

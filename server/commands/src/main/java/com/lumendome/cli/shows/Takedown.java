@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 /** The versions that an unpublishing of an id or a title takes down. */
 public record Takedown(String show, List<ShowEntry> versions) {
   /** Twins go as remnants, since what an id stands for in a stored change must never widen. */
-  public CatalogueChange change(List<UnfinishedShow> unfinished) {
+  public CatalogueChange change(List<UnfinishedShow> unfinished, Instant now) {
     Stream<Remnant> known =
         versions.stream().map(it -> new Remnant(it.id(), it.title(), List.of()));
     Stream<Remnant> stored =
@@ -27,7 +27,7 @@ public record Takedown(String show, List<ShowEntry> versions) {
     return new CatalogueChange.Unpublish(
         show,
         Stream.concat(stored, known.filter(it -> !it.title().equals(show))).distinct().toList(),
-        Instant.now());
+        now);
   }
 
   boolean hasVersionOnSale() {

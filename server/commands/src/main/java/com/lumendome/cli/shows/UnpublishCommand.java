@@ -1,5 +1,7 @@
 package com.lumendome.cli.shows;
 
+import java.time.Instant;
+import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -66,7 +68,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       CompletableFuture<OriginClient.Sightings> looking =
           CompletableFuture.supplyAsync(
               () -> new OriginClient(cluster, quick).look(show), Thread::startVirtualThread);
-      CatalogueClient.Done done = commit(new CatalogueClient(log), looking);
+      CatalogueClient.Done done = commit(new CatalogueClient(log), looking, RegistrarsTime.now(cluster));
       OriginClient.Sightings look = looking.join();
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
@@ -97,7 +99,7 @@ public final class UnpublishCommand implements Callable<Integer> {
   }
 
   private CatalogueClient.Done commit(
-      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking) {
+      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking, Instant now) {
     boolean prompt =
         looking
             .thenApply(_ -> true)
@@ -106,19 +108,19 @@ public final class UnpublishCommand implements Callable<Integer> {
     CatalogueClient.Done early = null;
     if (!prompt) {
       Takedown known = plan(catalogue);
-      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of())) : null;
+      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of(), now)) : null;
     }
     List<UnfinishedShow> remnants = looking.join().remnants();
     Takedown rest = plan(catalogue);
     if (early == null) {
-      return catalogue.commit(rest.change(remnants));
+      return catalogue.commit(rest.change(remnants, now));
     }
     // It came from a slow origin's look, or from another publish, which must not be undone.
     publishedMeanwhile = rest.hasVersionOnSale();
     if (publishedMeanwhile || remnants.stream().noneMatch(rest::concerns)) {
       return early;
     }
-    CatalogueClient.Done late = catalogue.commit(rest.change(remnants));
+    CatalogueClient.Done late = catalogue.commit(rest.change(remnants, now));
     Map<String, ShowEntry> both = new LinkedHashMap<>();
     Stream.concat(early.entries().stream(), late.entries().stream())
         .forEach(entry -> both.put(entry.id(), entry));

@@ -1,5 +1,6 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -103,6 +104,10 @@ public final class WarmCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     checkOptions();
     ClusterFile cluster = clusterFile.read();
+    Instant now = RegistrarsTime.now(cluster);
+    if (by != null && (by.toInstant().isBefore(now) || (at != null && by.isBefore(at)))) {
+      throw new BadInputException("--by: " + by + " is past, or before --at");
+    }
     List<SiteSpec> specs =
         only.isEmpty()
             ? cluster.sites()
@@ -121,7 +126,7 @@ public final class WarmCommand implements Callable<Integer> {
           return ExitStatus.OK;
         }
         log.requirePastGate("warming");
-        WarmOrder order = order(targets.toWarm(show), only.isEmpty() ? List.of() : specs);
+        WarmOrder order = order(targets.toWarm(show), only.isEmpty() ? List.of() : specs, now);
         if (replace) {
           order = order.sparing(forecasts(cluster, sites, order).values());
         }
@@ -143,15 +148,12 @@ public final class WarmCommand implements Callable<Integer> {
     if (mbps != null && !(mbps >= 0.001 && mbps <= WarmOrder.MAX_MBPS)) {
       throw new BadInputException("--mbps: a rate is 0.001 to 1,000,000, not " + mbps);
     }
-    if (by != null && (by.toInstant().isBefore(Instant.now()) || (at != null && by.isBefore(at)))) {
-      throw new BadInputException("--by: " + by + " is past, or before --at");
-    }
   }
 
   /** It is also for the later machines of each site whose edges are all named. */
-  private WarmOrder order(List<String> shows, List<SiteSpec> named) {
+  private WarmOrder order(List<String> shows, List<SiteSpec> named, Instant now) {
     List<String> edges = named.stream().map(SiteSpec::id).toList();
-    long nowMs = System.currentTimeMillis();
+    long nowMs = now.toEpochMilli();
     long fromMs = at == null ? 0 : at.toInstant().toEpochMilli();
     return new WarmOrder(
         shows,

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.warming;
 
+import java.time.InstantSource;
 import com.lumendome.control.ControlLog;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.disk.Pin;
@@ -58,6 +59,7 @@ public final class Warmer {
   private final String edge;
   private final Supplier<String> site;
   private final Cache cache;
+  private final InstantSource clock;
   private final ShowSizes sizes;
   private final WarmSetbacks setbacks;
 
@@ -74,7 +76,8 @@ public final class Warmer {
    */
   private final Set<String> unchecked = new HashSet<>();
 
-  public Warmer(ControlLog log, String edge, Supplier<String> site, Cache cache) {
+  public Warmer(ControlLog log, String edge, Supplier<String> site, Cache cache, InstantSource clock) {
+    this.clock = clock;
     this.log = log;
     this.edge = edge;
     this.site = site;
@@ -85,6 +88,11 @@ public final class Warmer {
 
   public void addTo(Routes routes) {
     new WarmingDesk(this, log, edge).addTo(routes);
+  }
+
+  /** The cluster's time, since this machine's wall clock may be wrong. */
+  long nowMs() {
+    return clock.millis();
   }
 
   /** Makes one pass. */
@@ -108,7 +116,7 @@ public final class Warmer {
   /** Throws as {@link Answers#await} does if one of the order's shows cannot be had. */
   WarmForecast foresee(WarmOrder order) {
     order.shows().forEach(show -> Answers.await(cache.catalog(Digest.parse(show))));
-    long nowMs = System.currentTimeMillis();
+    long nowMs = nowMs();
     PlacementState orders = log.part(PlacementState.KIND);
     WarmSchedule after = schedule(orders.with(log.index() + 1, order), nowMs, order.untilMs());
     List<String> shows =
@@ -145,7 +153,7 @@ public final class Warmer {
     boolean caughtUp = log.caughtUp();
     List<Claim> inForce = inForce();
     List<String> shows = inForce.stream().map(Claim::show).distinct().toList();
-    setbacks.expire(System.currentTimeMillis());
+    setbacks.expire(nowMs());
     noteEndedJobs();
     if (caughtUp) {
       noteNewClaims(inForce);
@@ -173,7 +181,7 @@ public final class Warmer {
   }
 
   private List<Claim> inForce() {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = nowMs();
     return schedule(log.part(PlacementState.KIND).orders(), nowMs, nowMs).at(nowMs);
   }
 
@@ -233,7 +241,7 @@ public final class Warmer {
                         failure,
                         Cache.diskBytes(
                             manifest, Math.max(1, manifest.segments() - job.work.done())),
-                        System.currentTimeMillis()),
+                        nowMs()),
                 () -> {
                   unchecked.remove(show);
                   LOG.info("warmed show {}", show);

@@ -111,7 +111,7 @@ record WarmingDesk(Warmer warmer, ControlLog log, String edge) {
   }
 
   private WarmOrder order(Request request) {
-    long nowMs = System.currentTimeMillis();
+    long nowMs = warmer.nowMs();
     return new WarmOrder(
         List.of(show(request)),
         List.of(edge),
