@@ -134,15 +134,18 @@ public record Ticket(
 
   /** The ticket as it holds for a viewer who watches its twin. */
   public Ticket withTwin(Digest chosen) {
-    return with(chosen, follows);
+    return with(chosen, epochs, follows);
   }
 
   public Ticket following(Follows named) {
-    return with(show, named);
+    return with(show, epochs, named);
   }
 
-  private Ticket with(Digest chosen, @Nullable Follows named) {
+  public Ticket inEpochs(List<Long> named) {
+    return with(show, named, follows);
+  }
 
+  private Ticket with(Digest chosen, List<Long> namedEpochs, @Nullable Follows named) {
     return new Ticket(
         viewer,
         chosen,
@@ -155,7 +158,7 @@ public record Ticket(
         lookalikesCount,
         cluster,
         oldSale,
-        epochs,
+        namedEpochs,
         extras,
         named);
   }

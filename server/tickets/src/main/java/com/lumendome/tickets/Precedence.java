@@ -1,5 +1,7 @@
 package com.lumendome.tickets;
 
+import java.util.Optional;
+import com.lumendome.media.Digest;
 import com.lumendome.control.ControlView;
 import com.lumendome.keys.Ticket;
 import com.lumendome.state.access.AccessState;
@@ -21,16 +23,28 @@ public final class Precedence {
   public static Ticket name(Ticket ticket, ControlView log) {
     AccessState state = log.part(AccessState.KIND);
     Showings showings = log.part(Showings.KIND);
-    List<Long> ids = new ArrayList<>(state.revocationIds(RevocationKey.covering(ticket)));
-    showings
-        .named(ticket.extras().showing())
-        .map(showings::indexOf)
-        // It may have been cancelled and scheduled again since the order was read.
-        .filter(index -> AccessState.serialAt(index) <= ticket.viewerSerial())
-        .ifPresent(index -> ids.add(state.idAt(index)));
+    List<Digest> keys = RevocationKey.covering(ticket);
+    Optional<Long> scheduling =
+        showings
+            .named(ticket.extras().showing())
+            .map(showings::indexOf)
+            // It may have been cancelled and scheduled again since the order was read.
+            .filter(index -> AccessState.serialAt(index) <= ticket.viewerSerial());
+    List<Long> ids = new ArrayList<>(state.revocationIds(keys));
+    scheduling.map(state::idAt).ifPresent(ids::add);
     // After the revocations, of which the floor takes the place.
     long floor = state.horizon().floor();
-    return ticket.following(new Ticket.Follows(ids, state.epochOf(floor), floor));
+    Ticket named = ticket.following(new Ticket.Follows(ids, state.epochOf(floor), floor));
+    if (log.isPastGate()) {
+      return named;
+    }
+    // Until the gate, any site may run release 0.6.1.
+    List<Long> serials =
+        List.of(
+            ticket.viewerSerial(),
+            Math.min(ticket.viewerSerial(), state.revocationSerial(keys)),
+            scheduling.map(AccessState::serialAt).orElse(0L));
+    return named.inEpochs(OldTickets.epochsOf(state, serials));
   }
 
   /** Whether the ticket was sold for this scheduling of its showing, and not for an earlier one. */

@@ -190,6 +190,20 @@ class LostTicketStoriesTest {
     assertThat(tickets.show("s2", ticket)).as("the revoked ticket").isPresent();
   }
 
+  @Test
+  void untilTheGateATicketAlsoNamesTheEpochsThatTheLastReleaseJudgesBy() throws IOException {
+    beginBeforeGate();
+    revokeInEpochs(1);
+    Ticket early = tickets.sell("ann").orElseThrow().ticket();
+    AccessState state = world.log("o1").part(AccessState.KIND);
+    long revoked = state.revocationSerial(RevocationKey.covering(early));
+    assertThat(early.epochs())
+        .containsExactly(state.epochOf(early.viewerSerial()), state.epochOf(revoked));
+
+    commit(FormatGate::pass);
+    assertThat(tickets.sell("ann").orElseThrow().ticket().epochs()).isEmpty();
+  }
+
   private void beginBeforeGate() throws IOException {
     world = LogWorld.beforeGate(1);
     tickets = new SimulatedTickets(world, keys);

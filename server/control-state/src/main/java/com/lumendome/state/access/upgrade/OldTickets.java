@@ -1,5 +1,7 @@
 package com.lumendome.state.access.upgrade;
 
+import java.util.List;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.keys.Ticket;
 import com.lumendome.state.access.AccessState;
 
@@ -22,6 +24,16 @@ public final class OldTickets {
   private static final String SEEN_BACK_AT = "epochs-unnamed-at-";
 
   private OldTickets() {}
+
+  /** What a site of 0.6.1 needs of a ticket that follows the entries of these serials. */
+  public static List<Long> epochsOf(AccessState state, List<Long> serials) {
+    return serials.stream()
+        .filter(serial -> serial > 0)
+        .map(state::epochOf)
+        .filter(epoch -> epoch != Ancestry.NO_EPOCH)
+        .distinct()
+        .toList();
+  }
 
   /**
    * Up to which serial this copy's entries are known to have come before the sale. That is less
