@@ -1,9 +1,8 @@
 package com.lumendome.tickets;
 
-import java.util.Optional;
-import com.lumendome.media.Digest;
 import com.lumendome.control.ControlView;
 import com.lumendome.keys.Ticket;
+import com.lumendome.media.Digest;
 import com.lumendome.state.access.AccessState;
 import com.lumendome.state.access.RevocationKey;
 import com.lumendome.state.access.upgrade.OldTickets;
@@ -11,6 +10,7 @@ import com.lumendome.state.catalogue.Showing;
 import com.lumendome.state.catalogue.Showings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Says which entries of the control log came before a ticket's sale. A restored log uses indexes

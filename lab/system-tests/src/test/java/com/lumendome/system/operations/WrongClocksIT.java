@@ -1,12 +1,10 @@
 package com.lumendome.system.operations;
 
-import java.io.IOException;
-import java.util.stream.Stream;
-import com.lumendome.cli.Lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.lumendome.cli.Lumen;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.host.Json;
 import com.lumendome.keys.LocalCluster;
@@ -16,6 +14,7 @@ import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.Launched;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +22,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -129,7 +129,8 @@ class WrongClocksIT {
 
   private Process start(String id, int minutesFast) {
     List<String> command = NodeLauncher.command(ClusterFile.read(file()), file(), id);
-    return children.start(ahead(minutesFast, command).redirectError(ProcessBuilder.Redirect.INHERIT));
+    return children.start(
+        ahead(minutesFast, command).redirectError(ProcessBuilder.Redirect.INHERIT));
   }
 
   private static ProcessBuilder ahead(int minutes, List<String> program) {

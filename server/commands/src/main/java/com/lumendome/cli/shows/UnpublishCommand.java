@@ -1,7 +1,5 @@
 package com.lumendome.cli.shows;
 
-import java.time.Instant;
-import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -14,9 +12,11 @@ import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.map.KnownMap;
 import com.lumendome.tickets.AccessClient;
+import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -68,7 +68,8 @@ public final class UnpublishCommand implements Callable<Integer> {
       CompletableFuture<OriginClient.Sightings> looking =
           CompletableFuture.supplyAsync(
               () -> new OriginClient(cluster, quick).look(show), Thread::startVirtualThread);
-      CatalogueClient.Done done = commit(new CatalogueClient(log), looking, RegistrarsTime.now(cluster));
+      CatalogueClient.Done done =
+          commit(new CatalogueClient(log), looking, RegistrarsTime.now(cluster));
       OriginClient.Sightings look = looking.join();
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =

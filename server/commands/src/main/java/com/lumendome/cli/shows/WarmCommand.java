@@ -1,6 +1,5 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -18,6 +17,7 @@ import com.lumendome.state.placement.PlacementState;
 import com.lumendome.state.placement.WarmForecast;
 import com.lumendome.state.placement.WarmOrder;
 import com.lumendome.state.placement.WarmProgress;
+import com.lumendome.tickets.RegistrarsTime;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;

@@ -57,7 +57,8 @@ final class JoinRule {
   }
 
   /** Fewer than two members are sure of their disks. */
-  static Verdict byEveryNode(String self, LogHost host, LogCensus members, LogCensus followers) {
+  static Verdict byEveryNode(
+      String self, LogHost host, LogCensus members, LogCensus followers, Strays strays) {
     LogCensus all = members.and(followers);
     List<String> unheard = all.unheard(host);
     if (!unheard.isEmpty()) {
@@ -79,6 +80,15 @@ final class JoinRule {
       return new Wait(
           "%s has a log that these registrars never held. Run 'lumen control rebuild', or set that node's folder aside if it is from another cluster"
               .formatted(kin.best()));
+    }
+    List<String> ahead = strays.aheadOf(newest.last());
+    if (!ahead.isEmpty()) {
+      return new Wait(
+          "its map lacks %s, whose log is later, as after a restore. Run 'lumen control rebuild --skip-silent', and then 'lumen map apply --overwrite' with a file that has them"
+              .formatted(String.join(", ", ahead)));
+    }
+    if (!strays.hasListened()) {
+      return new Wait("it is starting");
     }
     String first =
         members.with(Trait.CAN_REBUILD).answers().keySet().stream().findFirst().orElse(self);

@@ -152,6 +152,8 @@ public final class LogFollower extends LogReplica {
   private void seek() {
     List<String> sources = new ArrayList<>(host.members());
     Collections.rotate(sources, host.random().nextInt(sources.size()));
+    sources.forEach(
+        member -> host.ask(member, LogCall.KNOCK, new LogCall.Knock(self, state.at()), READ_MS));
     sources.addAll(relays.get());
     tryEach(sources.iterator(), new AtomicBoolean());
   }

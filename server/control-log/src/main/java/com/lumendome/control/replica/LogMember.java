@@ -65,6 +65,7 @@ public final class LogMember extends LogReplica {
   private final LogFeed feed;
   private final LogRebuild rebuild;
   private final HandBack handBack;
+  final Strays strays;
   private boolean sure;
   private @Nullable RaftVoter voter;
 
@@ -106,6 +107,7 @@ public final class LogMember extends LogReplica {
     host.serve(LogCall.VIEW, asked -> read().thenApply(_ -> state.excerpt(asked.parts())));
     host.serve(LogCall.PROPOSE, this::serveProposal);
     handBack = new HandBack(self, kinds, caller, feed);
+    strays = new Strays(host);
     rebuild = new LogRebuild(this, host);
     host.serve(LogCall.REBUILD, rebuild::forOperator);
     host.serve(LogCall.HALT, this::halt);
@@ -366,7 +368,7 @@ public final class LogMember extends LogReplica {
                               mine,
                               members,
                               verdict instanceof JoinRule.AskEveryNode
-                                  ? JoinRule.byEveryNode(self, host, members, followers)
+                                  ? JoinRule.byEveryNode(self, host, members, followers, strays)
                                   : verdict);
                         }));
   }

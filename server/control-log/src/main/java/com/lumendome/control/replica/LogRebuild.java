@@ -244,6 +244,7 @@ final class LogRebuild {
                       .answers()
                       .keySet());
               skipped.addAll(chosen.all.silentOf(host.everyNode()));
+              skipped.addAll(member.strays.aheadOf(log.at()));
               log.beginGeneration(
                   chosen.all.of(chosen.all.best()).last().generation() + 1,
                   host.random().nextLong(),

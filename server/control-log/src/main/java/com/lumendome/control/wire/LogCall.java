@@ -39,6 +39,13 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
     }
   }
 
+  /** A follower that finds no leader says that it exists, since a restored map may lack it. */
+  public record Knock(String node, LogPosition last) {
+    public Knock {
+      Json.requirePresent(node, last);
+    }
+  }
+
   public record Piece(long snapshotIndex, int offset) {}
 
   public record Rebuild(@Nullable String from, boolean skipSilent) {}
@@ -64,6 +71,8 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
       new LogCall<>("piece", Access.NODE, Piece.class, byte[].class);
   public static final LogCall<Boolean, LogStanding> STANDING =
       new LogCall<>("standing", Access.NODE_OR_METRICS, Boolean.class, LogStanding.class);
+  public static final LogCall<Knock, Boolean> KNOCK =
+      new LogCall<>("knock", Access.CERTIFIED, Knock.class, Boolean.class);
   public static final LogCall<Rebuild, String> REBUILD =
       new LogCall<>("rebuild", Access.OPERATOR, Rebuild.class, String.class);
 

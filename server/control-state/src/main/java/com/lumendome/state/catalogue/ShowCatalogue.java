@@ -96,7 +96,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
                       .formatted(show, own.id())));
         }
       } else if (own.sellable()
-          && !theirs.sellable()
+          && (!theirs.sellable()
+              || (own.serial() > theirs.serial() && !own.folder().equals(theirs.folder())))
           && !own.copies().stream().allMatch(theirs.withdrawn()::contains)) {
         lost.add(
             new Ask(

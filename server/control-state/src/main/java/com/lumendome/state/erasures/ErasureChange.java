@@ -50,7 +50,8 @@ public sealed interface ErasureChange {
 
     /**
      * The delete that follows this generation. Its step is random, so that a restored log does not
-     * use the generation of a delete that it has lost, and take that one's later chunks for its own.
+     * use the generation of a delete that it has lost, and take that one's later chunks for its
+     * own.
      */
     public static EraseShow after(String show, int generation) {
       int last = Math.max(generation, Erasures.FIRST_GENERATION);

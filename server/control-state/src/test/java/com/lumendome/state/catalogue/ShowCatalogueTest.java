@@ -287,6 +287,20 @@ class ShowCatalogueTest {
   }
 
   @Test
+  void aLostReturnUnderAnotherPrefixIsNamed() {
+    MemoryLog log = new MemoryLog();
+    new CatalogueClient(log).commit(new Sell(copy(FIRST, 1, FIRST), false));
+    publish(FIRST, 1);
+    unpublish("encore");
+    apply(new Sell(copy(FIRST, 2, FIRST + "." + catalogue.listing(FIRST).serial()), false));
+
+    assertThat(catalogue.missingFrom(log, 0))
+        .singleElement()
+        .asString()
+        .contains(FIRST + " --keep");
+  }
+
+  @Test
   void aLostPublishIsNamedUnlessItWasUnpublishedSince() {
     MemoryLog log = new MemoryLog();
     publish(FIRST, 1);

@@ -139,7 +139,11 @@ public final class EdgeServer {
     node.own(UnpublishedShows.install(access, cache, node.parts()));
     Warmer warmer =
         new Warmer(
-            access.log(), node.id(), () -> node.cluster().site(node.id()).machines().site(), cache, access::now);
+            access.log(),
+            node.id(),
+            () -> node.cluster().site(node.id()).machines().site(),
+            cache,
+            access::now);
     warmer.addTo(node.routes());
     node.own(new SitePlacement(() -> node.cluster().sites().size(), access.log(), cache, warmer))
         .addTo(node.routes());

@@ -1,8 +1,8 @@
 package com.lumendome.node.control;
 
-import com.lumendome.control.LostChanges;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.LostChanges;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.host.Causes;
 import com.lumendome.media.Digest;
@@ -106,7 +106,9 @@ public final class ErasuresClient implements AutoCloseable {
     return change.proposeTo(log).join().orThrow().index();
   }
 
-  /** Keeps a question for the operator, which {@code lumen status} repeats until it is dismissed. */
+  /**
+   * Keeps a question for the operator, which {@code lumen status} repeats until it is dismissed.
+   */
   public void ask(String text) {
     log.propose(LostChanges.KIND, LostChanges.noting(text)).join().orThrow();
   }

@@ -91,6 +91,40 @@ class HandBackStoriesTest {
   }
 
   @Test
+  void aRunningNodeThatTheRestoredMapLacksHoldsTheStartUpAndHandsBack() {
+    TicketJudge.Admitted revoked = tickets.sell("ann").orElseThrow();
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    world.restore(images);
+    world.run(10_000);
+    world.offTheMap.add("s1");
+    images.keySet().forEach(world::start);
+
+    world.assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("its map lacks s1");
+
+    world.rebuild(SKIP_SILENT);
+    world.offTheMap.clear();
+    world.commit(1);
+    world.assertAllHave(1L);
+    world.run(100);
+    assertThat(tickets.show("s2", revoked)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  void aRemovedNodeThatStillRunsHoldsNoStartUp() {
+    world.offTheMap.add("s1");
+    world.run(10_000);
+    world.commit(1);
+    world.cutPower(allBut("s1"));
+    allBut("s1").forEach(world::start);
+
+    world.runUntil(5_000, () -> world.log("s2").caughtUp());
+    assertThat(world.numbers("s2")).containsExactly(1L);
+  }
+
+  @Test
   void aRevocationThatComesBackLateRevivesNoTicketThatALaterOneEnded() {
     Map<String, SimulatedDisk> images = imagesWithout("s1");
     tickets.revoke("ann").orThrow();

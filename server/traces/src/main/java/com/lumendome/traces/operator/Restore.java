@@ -1,6 +1,5 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.Erasures;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -8,6 +7,7 @@ import com.lumendome.state.erasures.ErasureChange.BanViewers;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.ErasureSummary;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;

@@ -1,6 +1,5 @@
 package com.lumendome.traces.server;
 
-import com.lumendome.traces.upgrade.OldStoreWitness;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlLog;
@@ -16,6 +15,7 @@ import com.lumendome.traces.disk.RocksStorage;
 import com.lumendome.traces.store.StoreConfig;
 import com.lumendome.traces.store.StoreHealth;
 import com.lumendome.traces.store.TraceStore;
+import com.lumendome.traces.upgrade.OldStoreWitness;
 import com.lumendome.traces.wire.ClockReading;
 import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.http.Access;

@@ -1,11 +1,11 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.traces.Deletes;
 import com.lumendome.control.ControlLog;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.traces.Deletes;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.BanNote;

@@ -69,7 +69,11 @@ final class Readiness {
   }
 
   boolean isCurrent() {
-    return caughtUp && !isReplaced() && !isFromLostHistory() && enrolment.hasDeletes() && erasures.unwritten() == 0;
+    return caughtUp
+        && !isReplaced()
+        && !isFromLostHistory()
+        && enrolment.hasDeletes()
+        && erasures.unwritten() == 0;
   }
 
   /**

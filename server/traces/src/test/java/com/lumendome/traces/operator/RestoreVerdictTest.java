@@ -1,6 +1,5 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.Erasures;
 import static com.lumendome.traces.Chunks.SHOW;
 import static com.lumendome.traces.operator.Restore.Verdict.BLOCKED;
 import static com.lumendome.traces.operator.Restore.Verdict.DELETED;
@@ -8,6 +7,7 @@ import static com.lumendome.traces.operator.Restore.Verdict.DOUBTFUL;
 import static com.lumendome.traces.operator.Restore.Verdict.RESTORED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.operator.Restore.Verdict;
 import com.lumendome.traces.upgrade.OldDeletes;

@@ -1,6 +1,5 @@
 package com.lumendome.traces.store;
 
-import java.util.HashMap;
 import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.REFUSED;
 import static com.lumendome.traces.UploadResult.RETRY;
@@ -17,6 +16,7 @@ import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +43,7 @@ class RebuiltClusterTest {
 
   @Test
   void aReplacedDiskWithADeleteThatTheLogHasLostErasesNothing() {
-    Map<String, MemoryStorage> images =
-        new HashMap<>(group.disks);
+    Map<String, MemoryStorage> images = new HashMap<>(group.disks);
     images.replaceAll((_, disk) -> disk.backup());
     save("a", new ShowDelete(Chunks.SHOW, FIRST_GENERATION).tombstone());
     MemoryStorage skipped = group.disks.get("c").backup();

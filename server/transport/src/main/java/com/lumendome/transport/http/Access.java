@@ -16,6 +16,8 @@ public enum Access {
   REGISTRAR(false, null),
   /** Any node, and also a trace store that has left the cluster file but has its certificate. */
   NODE_OR_FORMER_STORE(true, null),
+  /** Any node that has a certificate of the cluster, whatever the map says. */
+  CERTIFIED(true, null),
   NODE_OR_OPERATOR(true, Privilege.OPERATOR),
   NODE_OR_METRICS(true, Privilege.METRICS),
   NODE_OR_TICKETS(true, Privilege.TICKETS);

@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides whether the sender of a request has an {@link Access} level. */
 final class Callers {
@@ -20,6 +21,8 @@ final class Callers {
         || (access.forNodes && known.isNode(channel))
         || (access == Access.REGISTRAR && known.isNodeWithRole(channel, Role.REGISTRAR))
         || (access == Access.NODE_OR_FORMER_STORE && known.isCertifiedAs(channel, Role.TRACES))
+        || (access == Access.CERTIFIED
+            && Stream.of(Role.values()).anyMatch(role -> known.isCertifiedAs(channel, role)))
         || (needed != null
             && privilege(known, headers).filter(held -> held.allows(needed)).isPresent());
   }

@@ -1,9 +1,9 @@
 package com.lumendome.state.access.upgrade;
 
-import java.util.List;
 import com.lumendome.control.history.Ancestry;
 import com.lumendome.keys.Ticket;
 import com.lumendome.state.access.AccessState;
+import java.util.List;
 
 /**
  * Orders a ticket of release 0.6.1 or earlier, which may open a year after the upgrade, and an

@@ -1,6 +1,5 @@
 package com.lumendome.edge.server.warming;
 
-import java.time.InstantSource;
 import com.lumendome.control.ControlLog;
 import com.lumendome.edge.cache.Cache;
 import com.lumendome.edge.cache.machine.disk.Pin;
@@ -19,6 +18,7 @@ import com.lumendome.state.placement.WarmOrder;
 import com.lumendome.state.placement.WarmProgress;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Routes;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,7 +76,8 @@ public final class Warmer {
    */
   private final Set<String> unchecked = new HashSet<>();
 
-  public Warmer(ControlLog log, String edge, Supplier<String> site, Cache cache, InstantSource clock) {
+  public Warmer(
+      ControlLog log, String edge, Supplier<String> site, Cache cache, InstantSource clock) {
     this.clock = clock;
     this.log = log;
     this.edge = edge;
