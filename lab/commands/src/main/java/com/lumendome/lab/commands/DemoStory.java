@@ -92,6 +92,7 @@ final class DemoStory implements RunListener, AutoCloseable {
   String chart(List<Timeline.Point> timeline) {
     Map<Long, Double> dbBySecond =
         timeline.stream()
+            .filter(point -> point.atS() * SECOND_US < scenario.durationUs())
             .collect(
                 Collectors.groupingBy(
                     point -> (long) point.atS(),

@@ -70,6 +70,7 @@ public record FailoverTimes(
           case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
           case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;
           case Fault.SlowDisk slow -> sinceFaultUs <= slow.forUs() + AFTERMATH_US;
+          case Fault.NoisyHost _ -> false;
           case Fault.Drain _ -> true;
           default -> fault.atUs() >= move.sinceUs() - AFTERMATH_US;
         };
@@ -83,7 +84,7 @@ public record FailoverTimes(
     return switch (fault) {
       case Fault.Pause pause -> sinceFaultUs <= pause.forUs() + AFTERMATH_US;
       case Fault.Isolate cut -> sinceFaultUs <= cut.forUs() + AFTERMATH_US;
-      case Fault.Drain _, Fault.SlowDisk _ -> false;
+      case Fault.Drain _, Fault.SlowDisk _, Fault.NoisyHost _ -> false;
       case Fault.Restart restart -> !restart.graceful();
       case Fault.Crash _, Fault.Wipe _, Fault.Rollback _ -> true;
     };

@@ -38,6 +38,7 @@ public record Report(
     @Nullable Quality slowLinkQuality,
     SiteTally.@Nullable Ready readyMs,
     SiteTally.@Nullable Regrant regrantMs,
+    SiteTally.@Nullable RegrantParts regrantPartsMs,
     @Nullable Long overload,
     Map<String, Site> sites,
     @Nullable OriginLoad origins,
@@ -97,6 +98,7 @@ public record Report(
         all.slowLinkQuality().quality(),
         all.ready(),
         all.regrant(),
+        all.regrantParts(),
         sites.values().stream()
             .map(Site::overload)
             .filter(Objects::nonNull)

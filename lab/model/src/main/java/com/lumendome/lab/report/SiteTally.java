@@ -8,6 +8,10 @@ public final class SiteTally {
   private QualityTally slowLinkQuality = new QualityTally();
   private ViewTally guestSeconds = new ViewTally();
   private Distribution regrantUs = new Distribution();
+  private Distribution crowdLateUs = new Distribution();
+  private Distribution withoutCrowdUs = new Distribution();
+  private Distribution firstTileUs = new Distribution();
+  private long withoutTile;
   private Distribution readyUs = new Distribution();
   private long neverReady;
   private long regrantGrants;
@@ -21,6 +25,20 @@ public final class SiteTally {
    */
   public record Regrant(
       double p50, double p99, double max, long outcomes, long grants, long unanswered) {}
+
+  /**
+   * More about the waits of {@link Regrant}, in milliseconds.
+   *
+   * @param crowdLate the most that the crowd itself can have added to a wait
+   * @param withoutCrowd each wait less that
+   * @param firstTile until the first tile that was begun after the outcome has come whole
+   * @param withoutTile outcomes that no such tile soon followed
+   */
+  public record RegrantParts(
+      Percentiles crowdLate,
+      Percentiles withoutCrowd,
+      @Nullable Percentiles firstTile,
+      long withoutTile) {}
 
   /**
    * How long viewers took from joining until they could play, in milliseconds.
@@ -47,6 +65,19 @@ public final class SiteTally {
     regrantGrants += wasGrant ? 1 : 0;
   }
 
+  public void crowdAdded(long lateUs, long ofWaitUs) {
+    crowdLateUs.recordUs(lateUs);
+    withoutCrowdUs.recordUs(ofWaitUs - lateUs);
+  }
+
+  public void firstTile(long waitUs) {
+    firstTileUs.recordUs(waitUs);
+  }
+
+  public void noTileFollowed() {
+    withoutTile++;
+  }
+
   public void regrantUnanswered() {
     regrantUnanswered++;
   }
@@ -71,8 +102,20 @@ public final class SiteTally {
     guestSeconds.add(other.guestSeconds);
     slowLinkQuality.add(other.slowLinkQuality);
     regrantUs.add(other.regrantUs);
+    crowdLateUs.add(other.crowdLateUs);
+    withoutCrowdUs.add(other.withoutCrowdUs);
+    firstTileUs.add(other.firstTileUs);
+    withoutTile += other.withoutTile;
     regrantGrants += other.regrantGrants;
     regrantUnanswered += other.regrantUnanswered;
+  }
+
+  @Nullable RegrantParts regrantParts() {
+    Percentiles late = crowdLateUs.inMs();
+    Percentiles without = withoutCrowdUs.inMs();
+    return late == null || without == null
+        ? null
+        : new RegrantParts(late, without, firstTileUs.inMs(), withoutTile);
   }
 
   @Nullable Regrant regrant() {

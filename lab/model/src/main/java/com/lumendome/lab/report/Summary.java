@@ -116,6 +116,14 @@ record Summary(Report report) {
       text.append(ms(new Percentiles(ready.p50(), ready.p99(), ready.max())));
       text.append(ready.never() > 0 ? cell("; %,d viewers never were\n", ready.never()) : "\n");
     }
+    SiteTally.RegrantParts parts = report.regrantPartsMs();
+    if (parts != null) {
+      text.append("  First new tile after a turn: ").append(ms(parts.firstTile())).append('\n');
+      if (parts.crowdLate().max() > 0) {
+        text.append("  The crowd added up to ").append(ms(parts.crowdLate()));
+        text.append(" to regrants; without it ").append(ms(parts.withoutCrowd())).append('\n');
+      }
+    }
     FailoverTimes failover = report.failover();
     if (failover.moved() > 0) {
       text.append(cell("  %,d viewers failed over", failover.moved()));

@@ -1,7 +1,9 @@
 package com.lumendome.lab.scenario;
 
 import com.lumendome.media.BadInputException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 
 /** Something that happens to one node during a run. */
 public sealed interface Fault {
@@ -55,6 +57,43 @@ public sealed interface Fault {
     @Override
     public String verb() {
       return "pause";
+    }
+  }
+
+  /**
+   * A host with other tenants takes a share of the process's time, in short pauses at random times.
+   * It excuses nothing.
+   *
+   * @param target a node, or {@link #CROWD}
+   */
+  record NoisyHost(long atUs, String target, long forUs, double share) implements Fault {
+    /** The target that stands for every process that plays viewers. */
+    public static final String CROWD = "crowd";
+
+    private static final long SHORTEST_US = 5_000;
+    private static final long LONGEST_US = 100_000;
+
+    @Override
+    public String verb() {
+      return "noisy_host";
+    }
+
+    /**
+     * In order. They follow from the scenario's seed, so a run and its simulation have the same.
+     */
+    public List<Pause> pauses(long seed) {
+      SplittableRandom random =
+          new SplittableRandom(seed << Integer.SIZE ^ target.hashCode() ^ atUs);
+      double meanGapUs = (SHORTEST_US + LONGEST_US) / 2.0 * (1 - share) / share;
+      List<Pause> pauses = new ArrayList<>();
+      for (long nowUs = atUs; ; ) {
+        long fromUs = nowUs + 1 + (long) (meanGapUs * random.nextExponential());
+        nowUs = fromUs + random.nextLong(SHORTEST_US, LONGEST_US);
+        if (nowUs > atUs + forUs) {
+          return pauses;
+        }
+        pauses.add(new Pause(fromUs, target, nowUs - fromUs));
+      }
     }
   }
 

@@ -27,6 +27,7 @@ final class FaultList {
   private final List<String> otherNodes;
   private final List<String> registrars;
   private final Map<String, Long> slowUntilUs = new HashMap<>();
+  private final Map<String, Long> noisyUntilUs = new HashMap<>();
   private final Set<String> down = new HashSet<>();
   private final Map<String, Long> pausedUntilUs = new HashMap<>();
 
@@ -65,17 +66,24 @@ final class FaultList {
     if (atUs >= durationUs) {
       throw entry.get("at_s").error("at_s is not before the end of the run");
     }
-    if (!sites.contains(target) && !otherNodes.contains(target)) {
+    YamlValue verb = entry.get("do");
+    boolean noisyCrowd =
+        target.equals(Fault.NoisyHost.CROWD) && verb.text().equalsIgnoreCase("noisy_host");
+    if (!sites.contains(target) && !otherNodes.contains(target) && !noisyCrowd) {
       throw entry
           .get("target")
           .error("'" + target + "' is not a site or one of " + String.join(", ", otherNodes));
     }
-    YamlValue verb = entry.get("do");
     return switch (verb.text().toLowerCase(Locale.ROOT)) {
       case "crash" -> allow(entry, new Fault.Crash(atUs, target));
       case "wipe" -> allow(entry, new Fault.Wipe(atUs, target));
       case "drain" -> allow(entry, new Fault.Drain(atUs, site(entry, target, "be drained")));
       case "pause" -> allow(entry, new Fault.Pause(atUs, target, lengthUs(entry)), "for_s");
+      case "noisy_host" -> {
+        double share = entry.get("share").number(0.01, 0.9);
+        yield allow(
+            entry, new Fault.NoisyHost(atUs, target, lengthUs(entry), share), "for_s", "share");
+      }
       case "restart" -> {
         boolean graceful = entry.find("graceful").map(YamlValue::flag).orElse(false);
         yield allow(entry, new Fault.Restart(atUs, target, graceful), "graceful");
@@ -108,7 +116,7 @@ final class FaultList {
           throw verb.error(
               "'"
                   + verb.text()
-                  + "' is not crash, restart, wipe, rollback, pause, isolate, drain or slow_disk");
+                  + "' is not crash, restart, wipe, rollback, pause, noisy_host, isolate, drain or slow_disk");
     };
   }
 
@@ -136,6 +144,12 @@ final class FaultList {
           throw entry.error("the disk of " + target + " is still slow then");
         }
         slowUntilUs.put(target, slow.atUs() + slow.forUs());
+      }
+      case Fault.NoisyHost noise -> {
+        if (noise.atUs() < noisyUntilUs.getOrDefault(target, 0L)) {
+          throw entry.error("the host of " + target + " is still noisy then");
+        }
+        noisyUntilUs.put(target, noise.atUs() + noise.forUs());
       }
       case Fault.Isolate _, Fault.Drain _ -> {}
     }

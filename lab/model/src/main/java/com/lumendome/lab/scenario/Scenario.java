@@ -9,6 +9,7 @@ import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.link.LinkTrace;
 import com.lumendome.media.BadInputException;
 import com.lumendome.routing.FleetMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,10 @@ public record Scenario(
 
   /** A viewer's first frame is due this long after it joins, unless it waits for a showing. */
   public static final long STARTUP_US = 2_000_000;
+
+  // A crowd's thread closes a player in well under a millisecond.
+  private static final long LEAVING_GAP_US = 1_000;
+  private static final long LONGEST_LEAVING_US = 2_000_000;
 
   /** History is uploaded under names that start with this, and only those make crowd maps. */
   public static final String HISTORY_PREFIX = "history-";
@@ -191,6 +196,10 @@ public record Scenario(
       LinkConditions conditions) {
     public Viewer {
       linkMbps = conditions.trace() == null ? linkMbps : conditions.trace().meanMbps();
+    }
+
+    Viewer watching(long forUs) {
+      return new Viewer(id, site, show, joinUs, startUs, forUs, linkMbps, rttUs, trace, conditions);
     }
 
     public Viewer(
@@ -502,6 +511,37 @@ public record Scenario(
     long restOfShowUs = show(viewer.show()).seconds() * 1_000_000L - viewer.startUs();
     long untilUs = viewer.joinUs() + Math.min(viewer.watchUs(), durationUs - viewer.joinUs());
     return Math.min(untilUs, startAtUs(viewer) + restOfShowUs);
+  }
+
+  /**
+   * The same, but those who are present at the end play on for a while, and leave one after
+   * another. To close thousands of players in one instant holds up a crowd, and so its last
+   * regrants.
+   */
+  public Scenario leavingInTurn() {
+    long present = viewers.stream().filter(viewer -> leaveUs(viewer) == durationUs).count();
+    long spreadUs = Math.min(LONGEST_LEAVING_US, present * LEAVING_GAP_US);
+    List<Viewer> later = new ArrayList<>();
+    long turn = 0;
+    for (Viewer viewer : viewers) {
+      long untilUs = leaveUs(viewer);
+      later.add(
+          untilUs < durationUs
+              ? viewer
+              : viewer.watching(untilUs + spreadUs * turn++ / present - viewer.joinUs()));
+    }
+    return new Scenario(
+        name,
+        seed,
+        durationUs + spreadUs,
+        byteScale,
+        shows,
+        sites,
+        later,
+        faults,
+        backend,
+        steering,
+        headset);
   }
 
   /** Only the viewers whose home is one of these sites. */

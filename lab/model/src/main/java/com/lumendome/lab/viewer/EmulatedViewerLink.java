@@ -11,6 +11,7 @@ import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,10 +49,14 @@ final class EmulatedViewerLink implements Dialer {
   private int connectionCount;
   private long nowUs;
 
-  /** A message, or with none the end of its connection. */
-  record Arrival(long atUs, Connection connection, @Nullable SiteMessage message) {}
+  /**
+   * A message, or with none the end of its connection.
+   *
+   * @param unreadUs for a beat, see {@link Sockets#unreadUs}
+   */
+  record Arrival(long atUs, Connection connection, @Nullable SiteMessage message, long unreadUs) {}
 
-  private record Departure(long atUs, long number, Runnable action) {}
+  private record Departure(long atUs, long number, LongConsumer action) {}
 
   EmulatedViewerLink(Stage stage, Scenario.Viewer viewer, Sockets sockets, PlayerObserver witness) {
     this.stage = stage;
@@ -76,7 +81,7 @@ final class EmulatedViewerLink implements Dialer {
     witness.dialed(connection.number, site, hello, nowUs);
     depart(
         ConnectionCost.HANDSHAKE_ROUND_TRIPS * roundTripUs + delayUs,
-        () -> {
+        _ -> {
           if (connection.open) {
             connection.socket = sockets.dial(address, ticket, hello, connection);
           }
@@ -104,7 +109,7 @@ final class EmulatedViewerLink implements Dialer {
     while (nextDepartureUs <= untilUs) {
       Departure due = departures.remove();
       nextDepartureUs = departures.isEmpty() ? Long.MAX_VALUE : departures.element().atUs();
-      due.action().run();
+      due.action().accept(untilUs - due.atUs());
     }
   }
 
@@ -144,7 +149,8 @@ final class EmulatedViewerLink implements Dialer {
     queue.addAll(later);
   }
 
-  private void depart(long afterUs, Runnable action) {
+  /** The action is told how late it is run. */
+  private void depart(long afterUs, LongConsumer action) {
     departures.add(new Departure(nowUs + afterUs, departureCount++, action));
     nextDepartureUs = Math.min(nextDepartureUs, nowUs + afterUs);
   }
@@ -174,7 +180,14 @@ final class EmulatedViewerLink implements Dialer {
         hasBid |= message instanceof ViewerMessage.Bid;
         hasBid &= !(message instanceof ViewerMessage.Rest);
         witness.sent(number, message, nowUs);
-        depart(delayUs, () -> to.send(message));
+        depart(
+            delayUs,
+            lateUs -> {
+              to.send(message);
+              if (message instanceof ViewerMessage.Bid bid) {
+                witness.sentLate(number, bid.number(), lateUs);
+              }
+            });
       }
     }
 
@@ -183,8 +196,9 @@ final class EmulatedViewerLink implements Dialer {
       if (open) {
         open = false;
         witness.closed(number, nowUs);
-        if (socket != null) {
-          depart(delayUs, socket::close);
+        Dialer.Connection ending = socket;
+        if (ending != null) {
+          depart(delayUs, _ -> ending.close());
         }
       }
     }
@@ -208,7 +222,8 @@ final class EmulatedViewerLink implements Dialer {
       if (!open) {
         return;
       }
-      Arrival arrival = new Arrival(down.carry(wireBytes, atUs) + delayUs, this, message);
+      long unreadUs = message instanceof SiteMessage.Beat ? sockets.unreadUs() : 0;
+      Arrival arrival = new Arrival(down.carry(wireBytes, atUs) + delayUs, this, message, unreadUs);
       addInOrder(arrivals, arrival);
       switch (message) {
         case SiteMessage.Welcome _, SiteMessage.Goodbye _ -> hurry(arrival);

@@ -23,6 +23,12 @@ interface PlayerObserver {
   /** Comes just before the player is handed the message. */
   default void arrived(int connection, SiteMessage message, long nowUs) {}
 
+  /** The crowd has handed a bid to its socket so much later than it was due. */
+  default void sentLate(int connection, int bid, long lateUs) {}
+
+  /** The beat that arrives next may have lain in its socket for so long. */
+  default void readLate(long mostUs) {}
+
   default void closed(int connection, long nowUs) {}
 
   /** The last piece to arrive has completed a segment's base layer. */

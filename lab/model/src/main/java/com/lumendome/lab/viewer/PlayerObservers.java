@@ -98,6 +98,19 @@ final class PlayerObservers implements PlayerObserver {
   }
 
   @Override
+  public void sentLate(int connection, int bid, long lateUs) {
+    Socket socket = sockets.get(connection);
+    if (socket != null && socket.attempt >= 0) {
+      all.forEach(witness -> witness.sentLate(socket.attempt, bid, lateUs));
+    }
+  }
+
+  @Override
+  public void readLate(long mostUs) {
+    all.forEach(witness -> witness.readLate(mostUs));
+  }
+
+  @Override
   public void closed(int connection, long nowUs) {
     end(Objects.requireNonNull(sockets.remove(connection)), nowUs);
   }

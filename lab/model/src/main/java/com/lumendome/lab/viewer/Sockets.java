@@ -17,6 +17,11 @@ public interface Sockets {
     return false;
   }
 
+  /** While a receiver is being called: the longest that its message can have lain unread. */
+  default long unreadUs() {
+    return 0;
+  }
+
   /** Takes what comes out of one socket. After a call, look at the viewer's wake time again. */
   interface Receiver {
     /** The viewer keeps the message, payload included, for as long as it likes. */

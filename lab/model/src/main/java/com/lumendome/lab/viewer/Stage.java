@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param networkDelayUs the one-way delay that the sockets already have, which a viewer leaves out
  *     of the delay that it adds
  * @param siteClocks by incarnation
+ * @param endUs the end of the run, before any {@link Scenario#leavingInTurn}
  */
 public record Stage(
     Scenario scenario,
@@ -26,7 +27,8 @@ public record Stage(
     UnaryOperator<String> addressOf,
     UnaryOperator<String> siteAt,
     long networkDelayUs,
-    Map<Long, SiteClock> siteClocks) {
+    Map<Long, SiteClock> siteClocks,
+    long endUs) {
   public Stage(
       Scenario scenario,
       Scores scores,
@@ -42,6 +44,12 @@ public record Stage(
         addressOf,
         siteAt,
         networkDelayUs,
-        new HashMap<>());
+        new HashMap<>(),
+        scenario.durationUs());
+  }
+
+  public Stage endingAt(long atUs) {
+    return new Stage(
+        scenario, fleet, scores, record, addressOf, siteAt, networkDelayUs, siteClocks, atUs);
   }
 }

@@ -109,7 +109,7 @@ final class SteeringTimer implements PlayerObserver {
   @Override
   public void left(long nowUs) {
     giveUpGap();
-    if (playing != null && stage.scenario().leaveUs(viewer) >= stage.scenario().durationUs()) {
+    if (playing != null && stage.scenario().leaveUs(viewer) >= stage.endUs()) {
       stage.scores().steering().endedAt(playing.site);
     }
   }

@@ -90,6 +90,7 @@ public final class Crowd {
       List.of("-XX:+UseTransparentHugePages", "-XX:+UseCompactObjectHeaders");
 
   private final Scenario scenario;
+  private final long endUs;
   private final ClusterFile cluster;
   private final Part part;
   private final SiteDialer dialer;
@@ -98,9 +99,10 @@ public final class Crowd {
   private final Map<String, InetSocketAddress> sources = new HashMap<>();
 
   /** Does all that is slow: reads traces, gets tickets and indexes, and loads the players' code. */
-  public Crowd(Scenario scenario, ClusterFile cluster, Policy policy, Part part)
+  public Crowd(Scenario written, ClusterFile cluster, Policy policy, Part part)
       throws IOException, InterruptedException {
-    this.scenario = scenario;
+    scenario = written.leavingInTurn();
+    endUs = written.durationUs();
     this.cluster = cluster;
     this.part = part;
     scenario.sites().forEach(site -> cluster.site(site.id()));
@@ -252,7 +254,8 @@ public final class Crowd {
         ViewerRecordWriter record =
             new ViewerRecordWriter(runFolder, part.name() + "-" + i, part.name(), startUs);
         Stage stage =
-            new Stage(scenario, new Scores(), record, dialer::addressOf, dialer::siteAt, 0);
+            new Stage(scenario, new Scores(), record, dialer::addressOf, dialer::siteAt, 0)
+                .endingAt(endUs);
         records.add(record);
         stages.add(stage);
         List<ViewerScript> own = new Part(i, threads).dealtFrom(roles);

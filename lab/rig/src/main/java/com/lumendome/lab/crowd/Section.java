@@ -37,6 +37,11 @@ final class Section {
   private static final long CYCLE_US = 1_000;
   private static final int GONE = -1;
 
+  /**
+   * By {@link System#nanoTime}: when the thread last looked at its sockets, and the time before.
+   */
+  private static final ThreadLocal<long[]> LOOKED_NS = ThreadLocal.withInitial(() -> new long[2]);
+
   private final EventLoop loop;
   private final Stage stage;
   private final SiteDialer dialer;
@@ -106,6 +111,9 @@ final class Section {
     if (!hasTasks) {
       LockSupport.parkNanos(CYCLE_US * 1_000);
     }
+    long[] lookedNs = LOOKED_NS.get();
+    lookedNs[1] = lookedNs[0];
+    lookedNs[0] = System.nanoTime();
     return readySockets.get();
   }
 
@@ -131,7 +139,7 @@ final class Section {
       join(toJoin.remove());
     }
     for (int place = present.size() - 1; place >= 0; place--) {
-      if (wakeAtUs[place] <= nowUs && !present.get(place).advance(nowUs)) {
+      if (wakeAtUs[place] <= nowUs && !present.get(place).advance(clockUs.getAsLong())) {
         leave(place);
       }
     }
@@ -213,6 +221,11 @@ final class Section {
     @Override
     public boolean includeOwnLink() {
       return sources.containsKey(name);
+    }
+
+    @Override
+    public long unreadUs() {
+      return (System.nanoTime() - LOOKED_NS.get()[1]) / 1_000;
     }
 
     @Override

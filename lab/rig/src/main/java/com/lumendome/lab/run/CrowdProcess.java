@@ -2,6 +2,7 @@ package com.lumendome.lab.run;
 
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
+import com.lumendome.lab.run.os.SystemCalls;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.node.NodeLauncher;
@@ -102,6 +103,10 @@ final class CrowdProcess {
 
   double gbps() {
     return gbps;
+  }
+
+  void setHeldUp(boolean held) {
+    SystemCalls.setFrozen(process, held);
   }
 
   void startAt(Instant start) throws IOException {

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -34,11 +35,18 @@ final class FaultDriver {
     this.listener = listener;
   }
 
-  void start(LongSupplier clockUs) {
+  void start(List<CrowdProcess> crowds, LongSupplier clockUs) {
     scenario.faults().stream()
-        .filter(fault -> rig.has(fault.target()))
         .collect(Collectors.groupingBy(Fault::target))
-        .forEach((id, faults) -> timelines.add(new Timeline(id, faults, clockUs)));
+        .forEach(
+            (id, faults) -> {
+              if (rig.has(id)) {
+                timelines.add(new Timeline(id, rig.node(id)::setHeldUp, faults, clockUs));
+              } else if (id.equals(Fault.NoisyHost.CROWD)) {
+                Consumer<Boolean> all = held -> crowds.forEach(crowd -> crowd.setHeldUp(held));
+                timelines.add(new Timeline(id, all, faults, clockUs));
+              }
+            });
   }
 
   /** Waits for the last fault, ends those that outlast the run, and says what happened. */
@@ -47,18 +55,18 @@ final class FaultDriver {
     return happened.stream().sorted(Comparator.comparingLong(Fault::atUs)).toList();
   }
 
-  /** The faults of one node. */
+  /** The faults of one node, or of the crowds. */
   private final class Timeline {
     private final ScheduledThreadPoolExecutor thread =
         new ScheduledThreadPoolExecutor(1, Thread.ofPlatform().name("faults").daemon().factory());
     private final List<Runnable> endings = new CopyOnWriteArrayList<>();
     private final String id;
-    private final NodeProcess node;
+    private final Consumer<Boolean> holdUp;
     private final LongSupplier clockUs;
 
-    Timeline(String id, List<Fault> faults, LongSupplier clockUs) {
+    Timeline(String id, Consumer<Boolean> holdUp, List<Fault> faults, LongSupplier clockUs) {
       this.id = id;
-      this.node = rig.node(id);
+      this.holdUp = holdUp;
       this.clockUs = clockUs;
       for (Fault fault : faults) {
         if (fault instanceof Fault.Rollback rollback) {
@@ -92,36 +100,46 @@ final class FaultDriver {
       long nowUs = clockUs.getAsLong();
       switch (fault) {
         case Fault.Crash _ -> {
-          node.crash();
+          node().crash();
           happened.add(new Fault.Crash(nowUs, id));
         }
         case Fault.Restart restart -> {
           if (restart.graceful()) {
-            node.stop();
+            holdUp.accept(false);
+            node().stop();
           }
           happened.add(new Fault.Restart(clockUs.getAsLong(), id, restart.graceful()));
           restart(() -> {});
         }
         case Fault.Wipe _ -> {
           happened.add(new Fault.Wipe(nowUs, id));
-          restart(node::discardDisk);
+          restart(node()::discardDisk);
         }
         case Fault.Rollback rollback -> {
           happened.add(new Fault.Rollback(nowUs, id, rollback.toUs()));
-          restart(() -> node.useDisk(diskName(rollback)));
+          restart(() -> node().useDisk(diskName(rollback)));
         }
         case Fault.Drain _ -> {
           rig.operator().call(id, "POST", "/v1/drain?until_any_restart=1", new byte[0]);
           happened.add(new Fault.Drain(nowUs, id));
         }
         case Fault.Pause pause -> {
-          node.pause();
-          endAfter(nowUs, pause.forUs(), node::resume, forUs -> new Fault.Pause(nowUs, id, forUs));
+          node().pause();
+          endAfter(
+              nowUs, pause.forUs(), node()::resume, forUs -> new Fault.Pause(nowUs, id, forUs));
+        }
+        case Fault.NoisyHost noise -> {
+          for (Fault.Pause pause : noise.pauses(scenario.seed())) {
+            at(pause.atUs(), () -> holdUp.accept(true));
+            at(pause.atUs() + pause.forUs(), () -> holdUp.accept(false));
+          }
+          happened.add(noise);
+          endings.add(() -> holdUp.accept(false));
         }
         case Fault.SlowDisk slow -> {
-          node.slowDisk(slow.iops(), slow.forUs());
+          node().slowDisk(slow.iops(), slow.forUs());
           happened.add(new Fault.SlowDisk(nowUs, id, slow.forUs(), slow.iops()));
-          endings.add(() -> node.slowDisk(slow.iops(), 0));
+          endings.add(() -> node().slowDisk(slow.iops(), 0));
         }
         case Fault.Isolate cut ->
             endAfter(
@@ -132,10 +150,14 @@ final class FaultDriver {
       }
     }
 
+    private NodeProcess node() {
+      return rig.node(id);
+    }
+
     private void restart(Step changeDisk) throws IOException {
-      node.kill();
+      node().kill();
       changeDisk.run();
-      node.start();
+      node().start();
     }
 
     private void endAfter(long fromUs, long forUs, Runnable undo, LongFunction<Fault> lasting) {
@@ -155,13 +177,13 @@ final class FaultDriver {
 
     /** A store's files must be copied at one instant. A cache checks what it reads anyway. */
     private void copyDisk(Fault.Rollback rollback) {
-      boolean hold = node.running() && !node.paused() && !scenario.isSite(id);
+      boolean hold = node().running() && !node().paused() && !scenario.isSite(id);
       if (hold) {
-        node.pause();
+        node().pause();
       }
-      node.copyDisk(diskName(rollback));
+      node().copyDisk(diskName(rollback));
       if (hold) {
-        node.resume();
+        node().resume();
       }
     }
 

@@ -3,6 +3,7 @@ package com.lumendome.lab.run;
 import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.run.net.RunNetwork;
 import com.lumendome.lab.run.os.Children;
+import com.lumendome.lab.run.os.SystemCalls;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.run.os.Usage;
 import java.io.IOException;
@@ -139,15 +140,22 @@ public final class NodeProcess {
   }
 
   void pause() {
-    Children.signal(process(), "STOP");
+    SystemCalls.setFrozen(process(), true);
     paused = true;
   }
 
   void resume() {
     if (running() && paused) {
-      Children.signal(process(), "CONT");
+      SystemCalls.setFrozen(process(), false);
     }
     paused = false;
+  }
+
+  /** For a noisy host, which must not end another fault's pause, or wake a crashed node. */
+  void setHeldUp(boolean held) {
+    if (running() && !paused) {
+      SystemCalls.setFrozen(process(), held);
+    }
   }
 
   void slowDisk(int iops, long forUs) {

@@ -91,7 +91,7 @@ final class Performance {
         crowd.startAt(start);
       }
       FaultDriver faults = new FaultDriver(scenario, rig, listener);
-      faults.start(this::nowUs);
+      faults.start(crowds, this::nowUs);
       sleepUntil(0);
       meters.started();
       BackendMeters backend = new BackendMeters(scenario, rig);

@@ -80,7 +80,7 @@ public final class RunRecord {
       String verb = fault instanceof Fault.Rollback ? "wipe" : fault.verb();
       String head = "fault " + atUs + " " + verb + " " + fault.target();
       return switch (fault) {
-        case Fault.Drain _, Fault.SlowDisk _ -> "";
+        case Fault.Drain _, Fault.SlowDisk _, Fault.NoisyHost _ -> "";
         case Fault.Crash _, Fault.Restart _, Fault.Wipe _, Fault.Rollback _ -> head + "\n";
         case Fault.Pause pause -> head + " " + (atUs + pause.forUs()) + "\n";
         case Fault.Isolate cut -> {

@@ -2,9 +2,11 @@ package com.lumendome.lab.sim;
 
 import com.lumendome.lab.policy.Clairvoyant;
 import com.lumendome.lab.report.Scores;
+import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.media.PhantomShow;
 import com.lumendome.lab.sim.network.Carrier;
+import com.lumendome.lab.sim.network.CrowdThread;
 import com.lumendome.lab.sim.network.FluidCarrier;
 import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.lab.sim.network.PacketCarrier;
@@ -17,6 +19,7 @@ import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.Trace;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.SiteMessage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,11 +32,13 @@ final class Audience {
   private final World world;
   private final Lane lane;
   private final Stage stage;
+  private final CrowdThread thread;
   private final boolean sitesDropPackets;
 
   Audience(World world, Lane lane, @Nullable ViewerRecordWriter record) {
     this.world = world;
     this.lane = lane;
+    thread = new CrowdThread(lane, world.noiseAt(Fault.NoisyHost.CROWD));
     sitesDropPackets =
         world.scenario().sites().stream()
             .anyMatch(
@@ -97,7 +102,7 @@ final class Audience {
               world.scenario().showingAtUs(row).orElse(0L),
               lane,
               deafness,
-              this::setAlarm);
+              () -> thread.run(this::setAlarm));
       var predictor =
           settings.policy() instanceof Clairvoyant oracle
               ? oracle.predictor(trace)
@@ -117,13 +122,36 @@ final class Audience {
       Dialer.Connection line =
           new Pipe(
                   caller,
-                  receiver,
+                  onThread(receiver),
                   world.edge(site),
                   world.host(site),
                   world.delayUs(),
                   delivery -> carrier(site, delivery))
               .dial(hello);
       return new CheatingLine(line, cheat, () -> lane.at(lane.nowUs(), () -> hangUp(receiver)));
+    }
+
+    private Receiver onThread(Receiver receiver) {
+      return new Receiver() {
+        @Override
+        public void received(SiteMessage message, long atUs) {
+          thread.run(() -> receiver.received(message, readUs(atUs)));
+        }
+
+        @Override
+        public void closed(long atUs) {
+          thread.run(() -> receiver.closed(readUs(atUs)));
+        }
+      };
+    }
+
+    private long readUs(long arrivedUs) {
+      return thread.waitedUs() == 0 ? arrivedUs : Math.max(arrivedUs, lane.nowUs());
+    }
+
+    @Override
+    public long unreadUs() {
+      return thread.waitedUs();
     }
 
     @Override
@@ -158,8 +186,11 @@ final class Audience {
     }
 
     void wake() {
-      viewer.advance(lane.nowUs());
-      setAlarm();
+      thread.run(
+          () -> {
+            viewer.advance(lane.nowUs());
+            setAlarm();
+          });
     }
 
     private void setPaused(boolean paused) {

@@ -123,6 +123,11 @@ public final class Host implements Peers {
         });
   }
 
+  /** Takes pauses that are no faults of their own, and so go into no record. */
+  void suffer(List<Fault.Pause> pauses) {
+    pauses.forEach(pause -> lane.at(pause.atUs(), () -> freeze(pause.atUs() + pause.forUs())));
+  }
+
   /** Runs something in the process: now, when it thaws, or never if it is down. */
   public void run(Runnable action) {
     if (lane.nowUs() < frozenUntilUs || !backlog.isEmpty()) {
@@ -202,7 +207,7 @@ public final class Host implements Peers {
       }
       case Fault.Pause pause -> freeze(pause.atUs() + pause.forUs());
       case Fault.Drain _ -> run(program::drain);
-      case Fault.Isolate _, Fault.SlowDisk _ -> {}
+      case Fault.Isolate _, Fault.SlowDisk _, Fault.NoisyHost _ -> {}
     }
   }
 

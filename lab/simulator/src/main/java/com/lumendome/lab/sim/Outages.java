@@ -55,7 +55,7 @@ public final class Outages {
             deathsUs.add(fault.atUs());
           }
         }
-        case Fault.Drain _, Fault.SlowDisk _ -> {}
+        case Fault.Drain _, Fault.SlowDisk _, Fault.NoisyHost _ -> {}
       }
     }
     stops.add(new Span(downSinceUs, FOREVER));

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A scenario's nodes and shows, set up on an engine. After that every lane may read it. */
@@ -127,6 +128,17 @@ public final class World {
     return new SplittableRandom(scenario.seed() << Integer.SIZE ^ name.hashCode()).split();
   }
 
+  /** The pauses that a noisy host gives a node, or the crowd, in order. */
+  List<Fault.Pause> noiseAt(String target) {
+    return faults.getOrDefault(target, List.of()).stream()
+        .flatMap(
+            fault ->
+                fault instanceof Fault.NoisyHost noise
+                    ? noise.pauses(scenario.seed()).stream()
+                    : Stream.empty())
+        .toList();
+  }
+
   Host host(String name) {
     return cluster.host(name);
   }
@@ -207,6 +219,7 @@ public final class World {
   private void add(String name, Program program, Lane lane, long bootUs) {
     List<Fault> own = faults.getOrDefault(name, List.of());
     Host host = new Host(name, lane, cluster, program, own, chanceOf(name));
+    host.suffer(noiseAt(name));
     cluster.add(host);
     host.bootAt(bootUs);
   }

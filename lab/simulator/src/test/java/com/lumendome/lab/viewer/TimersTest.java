@@ -3,6 +3,8 @@ package com.lumendome.lab.viewer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.lab.report.FailoverTimes;
+import com.lumendome.lab.report.Percentiles;
+import com.lumendome.lab.report.Report;
 import com.lumendome.lab.report.Reports;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.report.SiteTally;
@@ -45,6 +47,37 @@ class TimersTest {
     regrants.arrived(0, new SiteMessage.Grant(1, 0, 1, 1), 9_000);
 
     assertThat(Reports.of(scores).regrantMs()).isEqualTo(new SiteTally.Regrant(5, 5, 5, 1, 1, 0));
+  }
+
+  @Test
+  void theCrowdsLatenessAndTheFirstNewTileAreGivenBesideARegrant() {
+    regrants.dialed(0, "A", hello(0), 0);
+    regrants.arrived(0, new SiteMessage.Beat(0, 0, 0, Standing.SEATED, false), 1_000);
+    regrants.sent(0, bid(1, 0), 1_000);
+    regrants.posed(new Pose(20, 0), 10_000);
+    regrants.sent(0, bid(2, 20), 10_000);
+    regrants.sentLate(0, 2, 7_000);
+    regrants.arrived(0, piece(0), 20_000);
+    regrants.readLate(30_000);
+    regrants.arrived(0, new SiteMessage.Beat(40_000, 2, 0, Standing.SEATED, false), 52_000);
+    regrants.arrived(0, piece(1), 53_000); // the end of a tile from before the turn
+    regrants.arrived(0, piece(0), 60_000);
+    regrants.arrived(0, piece(1), 72_000);
+
+    Report report = Reports.of(scores);
+    assertThat(report.regrantMs().max()).isEqualTo(40);
+    assertThat(report.regrantPartsMs())
+        .isEqualTo(new SiteTally.RegrantParts(all(7 + 11), all(40 - 18), all(60), 0));
+  }
+
+  private static Percentiles all(double ms) {
+    return new Percentiles(ms, ms, ms);
+  }
+
+  /** Half of a tile. */
+  private static SiteMessage piece(int offset) {
+    return new SiteMessage.TilePiece(
+        1, 0, 0, 1, 2, offset, List.of(), new Bytes(ByteBuffer.allocate(1)));
   }
 
   @Test

@@ -51,8 +51,13 @@ public final class SiteUsageMeter implements AutoCloseable {
     meters.forEach(meter -> meter.atStart = meter.node.usage());
   }
 
+  /** Rates are of the time until now, though the last viewers play on a little. */
   public void ended() {
     meters.forEach(meter -> meter.atEnd = meter.node.usage());
+    meters.parallelStream()
+        .forEach(
+            meter -> meter.sent = network.counters(meter.site).since(meter.shaper).wireBytes());
+    meters.parallelStream().forEach(meter -> meter.filled = meter.poll() - meter.fillBefore);
   }
 
   /** Call this once the viewers have left. */
@@ -79,6 +84,8 @@ public final class SiteUsageMeter implements AutoCloseable {
     final long readBefore;
     final long fillBefore;
     Counters shaper;
+    long sent;
+    long filled;
     Usage atStart = Usage.NONE;
     Usage atEnd = Usage.NONE;
 
@@ -105,14 +112,20 @@ public final class SiteUsageMeter implements AutoCloseable {
       }
     }
 
-    RunFacts.Site finish() {
+    /** Returns the bytes of its fill so far. */
+    long poll() {
       if (node.running()) {
         watch.poll();
       }
+      return watch.fillBytes();
+    }
+
+    RunFacts.Site finish() {
+      poll();
       shaper = network.counters(site).since(shaper);
       return watch.facts(
-          Decimals.rounded(shaper.wireBytes() * 8 / 1e9 / seconds, 4),
-          Decimals.rounded((watch.fillBytes() - fillBefore) * 8 / 1e9 / seconds, 4),
+          Decimals.rounded(sent * 8 / 1e9 / seconds, 4),
+          Decimals.rounded(filled * 8 / 1e9 / seconds, 4),
           atEnd.coresSince(atStart, seconds),
           atEnd.peakRssMb(),
           new WireLoad(network.peakShare(site), shaper.drops()));

@@ -5,11 +5,11 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
+import com.lumendome.lab.run.os.SystemCalls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
@@ -60,16 +60,16 @@ public final class TunDevice implements AutoCloseable {
 
   private static final FunctionDescriptor TRANSFER =
       FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG);
-  private static final MethodHandle READ = libc("read", TRANSFER);
-  private static final MethodHandle WRITE = libc("write", TRANSFER);
+  private static final MethodHandle READ = SystemCalls.function("read", TRANSFER);
+  private static final MethodHandle WRITE = SystemCalls.function("write", TRANSFER);
   private static final MethodHandle OPEN =
-      libc("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
+      SystemCalls.function("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle IOCTL =
-      libc("ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
+      SystemCalls.function("ioctl", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
   private static final MethodHandle POLL =
-      libc("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
+      SystemCalls.function("poll", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE =
-      libc("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+      SystemCalls.function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
   final Kind kind;
   private final int fd;
@@ -135,10 +135,5 @@ public final class TunDevice implements AutoCloseable {
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
-  }
-
-  private static MethodHandle libc(String name, FunctionDescriptor signature) {
-    Linker linker = Linker.nativeLinker();
-    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), signature);
   }
 }
