@@ -56,6 +56,9 @@
                 <copy todir="${viewer}" overwrite="true">
                   <javaresource name="core.js" classpathref="maven.compile.classpath"/>
                 </copy>
+                <copy todir="${viewer}/video" overwrite="true">
+                  <javaresource name="decoding.js" classpathref="maven.compile.classpath"/>
+                </copy>
                 <exec executable="${esbuild}" failonerror="true">
                   <arg file="${viewer}/app.js"/>
                   <arg line="--bundle --format=esm --minify --log-level=warning"/>

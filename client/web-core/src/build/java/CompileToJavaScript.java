@@ -5,12 +5,19 @@ import org.teavm.diagnostics.Problem;
 import org.teavm.tooling.TeaVMTool;
 import org.teavm.vm.TeaVMOptimizationLevel;
 
-/** Writes {@code WebCore}, and all that it reaches, to the file that is named, as a module. */
+/** Writes the page's module to the file that is named, and its worker's beside it. */
 final class CompileToJavaScript {
   public static void main(String[] arguments) throws Exception {
     File script = new File(arguments[0]);
+    script.delete(); // The build takes it for the sign that both are fresh.
+    compile("WebWorkerCore", new File(script.getParentFile(), "decoding.js"));
+    compile("WebCore", script);
+  }
+
+  /** A class, and all that it reaches. */
+  private static void compile(String name, File script) throws Exception {
     TeaVMTool tool = new TeaVMTool();
-    tool.setMainClass("com.lumendome.webcore.WebCore");
+    tool.setMainClass("com.lumendome.webcore." + name);
     tool.setTargetDirectory(script.getParentFile());
     tool.setTargetFileName(script.getName());
     tool.setJsModuleType(JSModuleType.ES2015);

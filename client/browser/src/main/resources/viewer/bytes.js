@@ -30,17 +30,6 @@ export class Reader {
   }
 }
 
-/** @param {Bytes[]} parts */
-export function concat(...parts) {
-  const joined = new Uint8Array(parts.reduce((length, part) => length + part.length, 0));
-  let at = 0;
-  for (const part of parts) {
-    joined.set(part, at);
-    at += part.length;
-  }
-  return joined;
-}
-
 /** Java's bytes have a sign. The result is a view of the same memory. @param {Bytes} bytes */
 export const signed = ({ buffer, byteOffset, length }) => new Int8Array(buffer, byteOffset, length);
 

@@ -1,7 +1,6 @@
 import { ViewerError } from '../error.js';
 import { SEGMENT_MS, TILES } from '../sphere.js';
 import { BASE } from './format.js';
-import { sidesByLevel } from './plan.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Bytes } from '../bytes.js' */
@@ -93,7 +92,7 @@ export class Film {
 
   /** What the worker lacks of this segment and the next. @param {number} first @param {number[]} tiles */
   #news(first, tiles) {
-    const [buffer, sides] = [this.#buffer, sidesByLevel(this.#format)];
+    const buffer = this.#buffer;
     this.#sent = new Map([first, first + 1].map(segment => [segment, this.#sent.get(segment) ?? new Map()]));
     return [...this.#sent].flatMap(([segment, sent]) =>
       [BASE, ...tiles].flatMap(part => {
@@ -101,7 +100,7 @@ export class Film {
         if (!bytes || sent.get(part) === bytes) return [];
         sent.set(part, bytes);
         const level = buffer.levels(segment)?.[part] ?? 0;
-        return [{ segment, part, level, side: sides[level], bytes }];
+        return [{ segment, part, level, bytes }];
       }),
     );
   }

@@ -1,8 +1,4 @@
-import { chunks } from './format.js';
-import { Turns } from './turns.js';
-
-/** @import { Schedule, Turn } from './schedule.js' */
-/** @typedef {{part: number, level: number, number: number}} Place which tile a picture is, at which level, and which frame of the show */
+/** @import { Place, WebDecoding } from './decoding.js' */
 /** @typedef {{take: (place: Place, picture: VideoFrame) => Promise<void>, failed: (error: unknown) => void, hasRoom: () => void}} Sink */
 
 /** What is queued cannot give way to a tile that is more urgent. */
@@ -16,23 +12,20 @@ export class DecoderStream {
   /** @type {VideoDecoder | undefined} */
   #decoder;
 
-  /** None if the clips go in as they are, one after another. @type {Turns | undefined} */
-  #turns;
-
   /** Of the frames in the decoder, by timestamp. @type {Map<number, Place>} */
   #places = new Map();
-  #fed = 0;
   #opensAtMs = 0;
-  #setup;
-  #schedule;
+  #index;
+  #config;
+  #decoding;
   #sink;
 
-  /** @param {{index: number, side: number, eyes: number, inTurns: boolean, frameRate: number, config: VideoDecoderConfig}} setup @param {Schedule} schedule @param {Sink} sink */
-  constructor(setup, schedule, sink) {
-    this.#setup = setup;
-    this.#schedule = schedule;
+  /** @param {number} index @param {VideoDecoderConfig} config @param {WebDecoding} decoding @param {Sink} sink */
+  constructor(index, config, decoding, sink) {
+    this.#index = index;
+    this.#config = config;
+    this.#decoding = decoding;
     this.#sink = sink;
-    this.#restart();
   }
 
   get queued() {
@@ -41,33 +34,17 @@ export class DecoderStream {
 
   /** Returns whether there was a frame, and room for it. */
   feedOne() {
-    if (this.queued >= MOST_QUEUED || performance.now() < this.#opensAtMs) return false;
-    if (this.#turns?.isSpent) this.#restart();
-    const turn = this.#schedule.next(this.#setup.index);
-    const chunk = turn && this.#chunk(turn);
+    const nowMs = performance.now();
+    if (this.queued >= MOST_QUEUED || nowMs < this.#opensAtMs) return false;
+    const unit = this.#decoding.next(this.#index, nowMs, this.#sink.failed);
+    if (!unit) return false;
+    this.#places.set(unit.chunk.timestamp, unit.place);
     try {
-      if (chunk) this.#open().decode(chunk);
+      this.#open().decode(new EncodedVideoChunk(unit.chunk));
     } catch (error) {
       this.#fail(error);
     }
-    return turn !== undefined;
-  }
-
-  /** @param {Turn} turn */
-  #chunk({ clip, frame, slot }) {
-    const { frameRate } = this.#setup;
-    try {
-      const own = chunks(clip.bytes, frame + 1)[frame];
-      const data = this.#turns?.join(own, slot) ?? own;
-      const key = this.#turns ? this.#fed === 0 : frame === 0;
-      const timestamp = Math.round((1e6 * this.#fed++) / frameRate);
-      this.#places.set(timestamp, { part: clip.part, level: clip.level, number: clip.segment * frameRate + frame });
-      return new EncodedVideoChunk({ type: key ? 'key' : 'delta', timestamp, data });
-    } catch (malformed) {
-      this.#schedule.skip(clip);
-      this.#sink.failed(malformed);
-      return undefined;
-    }
+    return true;
   }
 
   #open() {
@@ -83,7 +60,7 @@ export class DecoderStream {
     });
     this.#decoder = decoder;
     decoder.addEventListener('dequeue', this.#sink.hasRoom);
-    decoder.configure(this.#setup.config);
+    decoder.configure(this.#config);
     return decoder;
   }
 
@@ -91,16 +68,9 @@ export class DecoderStream {
   #fail(error) {
     if (performance.now() >= this.#opensAtMs) this.#sink.failed(error);
     this.#opensAtMs = performance.now() + REOPEN_MS;
-    this.#restart();
-  }
-
-  #restart() {
-    const { index, side, eyes, inTurns } = this.#setup;
     if (this.#decoder?.state !== 'closed') this.#decoder?.close();
     this.#decoder = undefined;
-    this.#turns = inTurns ? new Turns(side, eyes) : undefined;
     this.#places = new Map();
-    this.#fed = 0;
-    this.#schedule.restart(index);
+    this.#decoding.restart(this.#index);
   }
 }

@@ -1,18 +1,17 @@
 // The decoders' own thread. A decoder waits for its thread after every frame, so on the page's, which is busy drawing,
 // a tile that arrived in mid-segment took half a second to catch up. See journal/browser-video.md.
 
+import { signed } from '../bytes.js';
 import { TILES } from '../sphere.js';
-import { sidesByDecoder, tilesAtOnce } from './plan.js';
+import { WebDecoding } from './decoding.js';
 import { copyPlanes } from './planes.js';
-import { Schedule } from './schedule.js';
 import { SpeedGauge } from './speed.js';
 import { DecoderStream } from './stream.js';
-import { SLOTS } from './turns.js';
 
 /** @import { Bytes } from '../bytes.js' */
 /** @import { VideoFormat } from './format.js' */
-/** @import { News } from './schedule.js' */
-/** @import { Place } from './stream.js' */
+/** @import { Place } from './decoding.js' */
+/** @typedef {{segment: number, part: number, level: number, bytes: Bytes}} News one second of a tile or of the base layer */
 /** @typedef {{number: number, level: number, width: number, height: number, planes: Bytes}} Frame numbered from the show's start; its planes are Y, U and V, end to end */
 /** @typedef {{part: number, frame: Frame, mostTiles: number} | {error: string}} Outcome what the worker sends: a frame with how many tiles can play at once, or an error of the base layer */
 
@@ -33,8 +32,8 @@ const MOST_SPARE = 100;
 
 const gauge = new SpeedGauge();
 
-/** @type {Schedule | undefined} */
-let schedule;
+/** @type {WebDecoding | undefined} */
+let decoding;
 
 /** The first has the base layer. @type {DecoderStream[]} */
 let streams = [];
@@ -47,22 +46,20 @@ let mostTiles = TILES;
 addEventListener('message', (/** @type {MessageEvent<Order>} */ { data: { config, format, due, shown, still, shares, news, spent } }) => {
   firstUseful = shown;
   spare = [...spent, ...spare].slice(0, MOST_SPARE);
-  mostTiles = tilesAtOnce(gauge.framesPerSecond, format.frameRate);
-  schedule ??= open(config, format);
-  schedule.follow(due, news, shares, still ? TILES : mostTiles);
+  decoding ??= open(config, format);
+  mostTiles = decoding.keepTo(gauge.framesPerSecond);
+  decoding.follow(due, shares, still);
+  for (const { segment, part, level, bytes } of news) decoding.add(segment, part, level, signed(bytes));
   feed();
 });
 
 /** @param {VideoDecoderConfig} config @param {VideoFormat} format */
 function open(config, format) {
-  const [sides, { frameRate, eyes }] = [sidesByDecoder(format), format];
-  // AV1 has too few reference pictures for turns, so its tiles go in one after another.
-  const inTurns = format.codec === 'H.264';
-  const made = new Schedule(sides, inTurns ? SLOTS : 1, frameRate);
-  streams = sides.map((side, index) => {
+  const made = new WebDecoding(format.line);
+  streams = Array.from({ length: made.decoders() }, (_, index) => {
     // A tile that fails is only left out.
     const failed = (/** @type {unknown} */ error) => index === 0 && postMessage({ error: String(error) });
-    return new DecoderStream({ index, side, eyes, inTurns: inTurns && index > 0, frameRate, config }, made, { take: send, failed, hasRoom: feed });
+    return new DecoderStream(index, config, made, { take: send, failed, hasRoom: feed });
   });
   return made;
 }

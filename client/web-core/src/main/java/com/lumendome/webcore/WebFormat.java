@@ -8,13 +8,19 @@ import org.teavm.jso.JSObject;
 public abstract class WebFormat implements JSObject {
   static WebFormat of(VideoFormat video) {
     int[] widths = video.widths().stream().mapToInt(Integer::intValue).toArray();
-    return of(video.codec().label(), video.eyes(), video.frameRate(), video.sound(), widths);
+    return of(
+        video.line(),
+        video.codec().label(),
+        video.eyes(),
+        video.frameRate(),
+        video.sound(),
+        widths);
   }
 
   @JSBody(
-      params = {"codec", "eyes", "frameRate", "sound", "widths"},
+      params = {"line", "codec", "eyes", "frameRate", "sound", "widths"},
       script =
-          "return {codec: codec, eyes: eyes, frameRate: frameRate, sound: !!sound, widths: Array.from(widths)};")
+          "return {line: line, codec: codec, eyes: eyes, frameRate: frameRate, sound: !!sound, widths: Array.from(widths)};")
   private static native WebFormat of(
-      String codec, int eyes, int frameRate, boolean sound, int[] widths);
+      String line, String codec, int eyes, int frameRate, boolean sound, int[] widths);
 }

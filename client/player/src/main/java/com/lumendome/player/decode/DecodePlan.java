@@ -51,9 +51,14 @@ public final class DecodePlan {
     return 1 + sides.size();
   }
 
-  /** Of the tiles that a decoder other than 0 takes, in pixels. */
-  public int tileSide(int decoder) {
-    return sides.get(decoder - 1);
+  /** Of a decoder's pictures, in pixels. */
+  public int width(int decoder) {
+    return decoder == 0 ? format.width(Grid.BASE_LEVEL) : sides.get(decoder - 1);
+  }
+
+  /** Of both eyes, if the show has two. */
+  public int height(int decoder) {
+    return format.eyes() * width(decoder) / (decoder == 0 ? 2 : 1);
   }
 
   /** The levels up to this one all have a decoder. */
@@ -67,12 +72,17 @@ public final class DecodePlan {
 
   /** How many tiles can play at once. */
   public int tilesAtOnce() {
-    double clips = RESTING_PART * framesPerSecond / format.frameRate();
+    return tilesAtOnce(framesPerSecond, format.frameRate());
+  }
+
+  /** The same for decoders of another speed. */
+  public static int tilesAtOnce(double framesPerSecond, int frameRate) {
+    double clips = RESTING_PART * framesPerSecond / frameRate;
     return (int) Math.max(0, Math.min(Grid.TILES, clips - 1));
   }
 
   /** AV1 has too few reference pictures for that, so its tiles go in one after another. */
-  public boolean takesTurns() {
+  private boolean takesTurns() {
     return format.codec() == VideoCodec.H264;
   }
 
@@ -89,9 +99,14 @@ public final class DecodePlan {
     return takesTurns() ? H264Turns.SLOTS : 1;
   }
 
+  /** Null for a decoder whose clips go in as they are. */
+  @Nullable H264Turns newTurns(int decoder) {
+    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), format.eyes()) : null;
+  }
+
   boolean suits(int decoder, int level) {
     return level == Grid.BASE_LEVEL
         ? decoder == 0
-        : decoder > 0 && tileSide(decoder) == format.tileSide(level);
+        : decoder > 0 && width(decoder) == format.tileSide(level);
   }
 }

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the frame that each decoder gets next. A clip is one second of a tile or of the base
  * layer, and must be decoded in order, so it holds one of a decoder's slots from its first frame to
- * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. The
- * browser's schedule.js is its twin. See journal/three-decoders.md.
+ * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. See
+ * journal/three-decoders.md.
  *
  * @param <T> what the caller keeps of a clip
  */
@@ -43,6 +43,7 @@ public final class DecodeSchedule<T> {
   private final Comparator<Clip> byWorth = Comparator.comparingDouble(clip -> -clip.worth());
 
   private float[] shares = new float[Grid.TILES];
+  private int tilesAtOnce;
   private int mostTiles;
   private int due;
   private long turns;
@@ -109,6 +110,7 @@ public final class DecodeSchedule<T> {
   public DecodeSchedule(DecodePlan plan) {
     this.plan = plan;
     frameRate = plan.frameRate();
+    tilesAtOnce = plan.tilesAtOnce();
     budget = new FrameBudget(plan.framesPerSecond());
     for (int decoder = 0; decoder < plan.decoders(); decoder++) {
       List<Slot> slots = new ArrayList<>();
@@ -143,7 +145,7 @@ public final class DecodeSchedule<T> {
     int before = due;
     due = (int) (positionUs * frameRate / Grid.SEGMENT_US);
     shares = view;
-    mostTiles = still ? Grid.TILES : plan.tilesAtOnce();
+    mostTiles = still ? Grid.TILES : tilesAtOnce;
     int playing = due / frameRate;
     for (Map.Entry<Integer, Map<Integer, Clip>> held : segments.entrySet()) {
       if (due < before || held.getKey() < playing) {
@@ -153,6 +155,11 @@ public final class DecodeSchedule<T> {
     // The one before is kept, since a player that steps back may not be sent its tiles again.
     segments.keySet().removeIf(held -> held < playing - 1 || held > playing + SEGMENTS_HELD);
     choose();
+  }
+
+  /** In place of the plan's number, for a device whose speed is known only by measuring it. */
+  public void limitTiles(int count) {
+    tilesAtOnce = count;
   }
 
   /** The decoder has lost what it had, so its clips begin again. */

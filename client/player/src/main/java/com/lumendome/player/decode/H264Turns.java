@@ -8,8 +8,8 @@ import java.util.Arrays;
 /**
  * Lets H.264 tiles of one size take turns in one stream. A tile's frame refers only to the one
  * before it, and a decoder keeps up to 16 reference pictures, so each slot gets one of those. Only
- * headers change, so every pixel is that of the tile decoded alone. The browser's turns.js is its
- * twin. The fields are those of ITU-T H.264, section 7.3:
+ * headers change, so every pixel is that of the tile decoded alone. The fields are those of ITU-T
+ * H.264, section 7.3:
  *
  * <pre>
  * frame_num                  counts the stream's pictures, and not the tile's

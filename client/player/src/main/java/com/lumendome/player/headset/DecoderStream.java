@@ -1,14 +1,10 @@
 package com.lumendome.player.headset;
 
-import com.lumendome.media.BadInputException;
-import com.lumendome.media.Grid;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.player.decode.DecodePlan;
 import com.lumendome.player.decode.DecodeSchedule;
-import com.lumendome.player.decode.H264Turns;
-import java.nio.ByteBuffer;
+import com.lumendome.player.decode.DecoderInput;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /**
  * All that one video decoder is to decode, for the whole viewing: one valid stream of one picture
@@ -18,26 +14,17 @@ public final class DecoderStream {
   /** Also the lock of all of a player's streams. */
   private final DecodeSchedule<VideoClip> schedule;
 
-  private final int decoder;
+  private final DecoderInput<VideoClip> input;
   private final String mimeType;
   private final int width;
-  private final int eyes;
-  private final long stampStepUs;
-
-  /** Null if the clips go in as they are, one after another. */
-  private @Nullable H264Turns turns;
-
-  private boolean begun;
-  private long stampUs;
+  private final int height;
 
   DecoderStream(
       DecodeSchedule<VideoClip> schedule, DecodePlan plan, VideoFormat format, int decoder) {
     this.schedule = schedule;
-    this.decoder = decoder;
-    eyes = format.eyes();
-    width = decoder == 0 ? format.width(Grid.BASE_LEVEL) : plan.tileSide(decoder);
-    stampStepUs = Grid.SEGMENT_US / format.frameRate();
-    turns = decoder > 0 && plan.takesTurns() ? new H264Turns(width, eyes) : null;
+    input = new DecoderInput<>(schedule, plan, decoder, VideoClip::codedFrames);
+    width = plan.width(decoder);
+    height = plan.height(decoder);
     mimeType = format.codec().mimeType();
   }
 
@@ -53,7 +40,7 @@ public final class DecoderStream {
 
   /** In pixels, of both eyes if the show has two. */
   public int height() {
-    return eyes * (decoder == 0 ? width / 2 : width);
+    return height;
   }
 
   /**
@@ -62,37 +49,27 @@ public final class DecoderStream {
    */
   public Optional<CodedFrame> next() {
     synchronized (schedule) {
-      if (turns != null && turns.isSpent()) {
-        restart();
-      }
-      DecodeSchedule.Turn<VideoClip> turn;
-      while ((turn = schedule.next(decoder, System.nanoTime() / 1_000)) != null) {
-        try {
-          return Optional.of(frame(turn));
-        } catch (BadInputException malformed) {
-          schedule.skip(decoder, turn); // The base layer shows in its place.
-        }
-      }
-      return Optional.empty();
+      // The base layer shows in place of a malformed tile.
+      return Optional.ofNullable(input.next(System.nanoTime() / 1_000, malformed -> {}))
+          .map(DecoderStream::frame);
     }
   }
 
   /** Begins again with a key frame, for a decoder that has been flushed or replaced. */
   public void restart() {
     synchronized (schedule) {
-      schedule.restart(decoder);
-      turns = turns == null ? null : new H264Turns(width, eyes);
-      begun = false;
+      input.restart();
     }
   }
 
-  private CodedFrame frame(DecodeSchedule.Turn<VideoClip> turn) {
-    MediaSample own = turn.clip().frames().get(turn.frame());
-    ByteBuffer bytes =
-        turns == null ? own.bytes() : turns.join(own.bytes(), turn.slot()).asReadOnlyBuffer();
-    boolean key = turns == null ? turn.frame() == 0 : !begun;
-    begun = true;
-    stampUs += stampStepUs;
-    return new CodedFrame(bytes, key, stampUs, turn.clip(), own.timeUs(), turn.late());
+  private static CodedFrame frame(DecoderInput.Unit<VideoClip> unit) {
+    DecodeSchedule.Turn<VideoClip> turn = unit.turn();
+    return new CodedFrame(
+        unit.bytes().asReadOnlyBuffer(),
+        unit.key(),
+        unit.stampUs(),
+        turn.clip(),
+        turn.clip().timeUs(turn.frame()),
+        turn.late());
   }
 }

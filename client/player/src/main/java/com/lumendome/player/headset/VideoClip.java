@@ -75,7 +75,15 @@ public final class VideoClip {
    * time has passed.
    */
   public List<MediaSample> frames() {
-    return MediaSample.spread(segment, Chunks.split(chunks, format.frameRate()));
+    return MediaSample.spread(segment, codedFrames());
+  }
+
+  List<ByteBuffer> codedFrames() {
+    return Chunks.split(chunks, format.frameRate());
+  }
+
+  long timeUs(int frame) {
+    return segment * Grid.SEGMENT_US + frame * Grid.SEGMENT_US / format.frameRate();
   }
 
   /** Stream 0 or 1 of the base layer, in which they follow the frames. */

@@ -62,7 +62,7 @@ class BrowserRulesIT {
         new DataView(bytes.buffer).setUint32(0, chunk.byteLength);
         chunk.copyTo(bytes.subarray(4));
         const worker = new Worker('video/worker.js', { type: 'module' });
-        worker.postMessage({ config: { ...config, colorSpace }, format: { frameRate: 1, widths: [192, 192] }, due: 0, shown: 0, shares: [], news: [{ segment: 0, part: -1, side: 0, bytes }], spent: [] });
+        worker.postMessage({ config: { ...config, colorSpace }, format: { line: 'video1 1 none 192,192,192,192,192,192 1,1,1,1,1,1 1' }, due: 0, shown: 0, shares: new Float32Array(72), news: [{ segment: 0, part: -1, level: 0, bytes }], spent: [] });
         const { frame, error } = await new Promise(heard => { worker.onmessage = ({ data }) => heard(data); });
         worker.terminate();
         return error ?? [frame.planes.length, Math.max(...frame.planes.map((it, at) => Math.abs(it - (at < 1024 ? 120 : at < 1280 ? 90 : 170)))) <= 3];
