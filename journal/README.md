@@ -73,7 +73,7 @@ the fix, what was tried in vain, and its test.
 | [Run networks](run-networks.md) | Unnamed namespaces, so that the kernel does all cleaning up |
 | [Crowd](crowd.md) | Keep the crowd's own delays out of its measurements |
 | [Fleet at real size](fleet-at-real-size.md) | One command on each machine, with each crowd beside its site; and what 120 sites broke |
-| [Layout](layout.md) | Four folders, and a server jar without the lab |
+| [Layout](layout.md) | Four folders, a server jar without the lab, and the node in nine layers |
 | [Fleet](fleet.md) | Slowed clocks on one machine, and five runs on separate ones |
 | [Viewers' experience](viewers-experience.md) | The player scores its own view, every report is whole, and sites learn of deletes from the trace stores |
 | [Dashboard](dashboard.md) | The server asks the nodes, and the link holds a derived key |

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that shows an open bug. It passes only while it fails for the stated reason, so
- * whoever fixes the bug must take the mark off, and the bug out of the README's known issues.
+ * whoever fixes the bug must take the mark off, and the bug out of docs/known-issues.md.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)

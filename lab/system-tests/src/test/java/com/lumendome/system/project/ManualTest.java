@@ -63,12 +63,12 @@ class ManualTest {
       Path tests = ROOT.resolve(module).resolve("src/test");
       try (Stream<Path> files = Files.exists(tests) ? Files.walk(tests) : Stream.empty()) {
         for (Path test : files.filter(file -> file.toString().endsWith(".java")).toList()) {
-          find(KNOWN_BUG, test).forEach(bug -> shown.add("journal/bugs/" + bug + ".md"));
+          find(KNOWN_BUG, test).forEach(bug -> shown.add("../journal/bugs/" + bug + ".md"));
         }
       }
     }
-    assertThat(find(LINK, ROOT.resolve("README.md")))
-        .filteredOn(link -> link.matches("journal/bugs/.+"))
+    assertThat(find(LINK, ROOT.resolve("docs/known-issues.md")))
+        .filteredOn(link -> link.startsWith("../journal/bugs/"))
         .hasSameElementsAs(shown);
   }
 
