@@ -18,7 +18,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CommandLine.HelpCommand.class,
       Registrars.class,
-      OriginLoad.class,
+      OriginFetches.class,
       DiskSpeed.class,
       Cheaters.class,
       NodeWork.class,

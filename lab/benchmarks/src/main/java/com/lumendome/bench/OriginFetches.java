@@ -1,5 +1,7 @@
 package com.lumendome.bench;
 
+import java.util.concurrent.CompletableFuture;
+import com.lumendome.transport.http.Bundle;
 import com.lumendome.bench.disk.LoneViewer;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.nginx.LocalBucket;
@@ -38,7 +40,7 @@ import picocli.CommandLine.Option;
  * checks every tile.
  */
 @Command(name = "origin", description = "Finds how fast one origin serves tiles and packs.")
-final class OriginLoad implements Callable<Integer> {
+final class OriginFetches implements Callable<Integer> {
   private static final int SEGMENTS = 20;
   private static final int PATIENCE_MS = 10_000;
 
@@ -50,6 +52,9 @@ final class OriginLoad implements Callable<Integer> {
 
   @Option(names = "--minio", description = "The show is in a MinIO bucket, and not in a folder.")
   boolean minio;
+
+  @Option(names = "--only", split = ",", description = "Of tiles, bundled, views and packs.")
+  List<String> only = List.of("tiles", "bundled", "views", "packs");
 
   private final List<SegmentIndex> indexes = new ArrayList<>();
 
@@ -76,6 +81,7 @@ final class OriginLoad implements Callable<Integer> {
         Thread.sleep(200);
       }
       report("tiles", () -> fetch(client, show, 1), origin);
+      report("bundled", () -> fetchTiles(client, show), origin);
       report("views", () -> fetchView(client, show), origin);
       report("packs", () -> fetch(client, show, Grid.TILES), origin);
     } finally {
@@ -99,8 +105,10 @@ final class OriginLoad implements Callable<Integer> {
   }
 
   private void report(String what, IntSupplier fetch, Process origin) {
-    measure(fetch, origin);
-    System.out.println(what + ": " + measure(fetch, origin));
+    if (only.contains(what)) {
+      measure(fetch, origin);
+      System.out.println(what + ": " + measure(fetch, origin));
+    }
   }
 
   private int fetchView(Node client, Digest show) {
@@ -137,6 +145,32 @@ final class OriginLoad implements Callable<Integer> {
     return at;
   }
 
+  /** As a busy site does, which has many single tiles under way. */
+  private int fetchTiles(Node client, Digest show) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    List<CompletableFuture<Integer>> checked = new ArrayList<>();
+    for (int i = 0; i < Bundle.MOST_FETCHES; i++) {
+      int segment = random.nextInt(SEGMENTS);
+      int tile = random.nextInt(Grid.TILES);
+      int level = random.nextInt(2, 4);
+      SegmentIndex index = indexes.get(segment);
+      int size = index.size(tile, level);
+      String path =
+          "/v1/shows/%s/%d/ranges?of=%d:%d:%d"
+              .formatted(show, segment, level, index.offset(tile, level), size);
+      checked.add(
+          client
+              .client()
+              .fetch("origin1", path, Urgency.unstated(true), PATIENCE_MS, ByteBuffer::allocate)
+              .thenApply(
+                  body -> {
+                    check(body, index.tileDigest(tile, level), path);
+                    return size;
+                  }));
+    }
+    return checked.stream().mapToInt(CompletableFuture::join).sum();
+  }
+
   private static void check(ByteBuffer tile, Digest digest, String path) {
     if (!Digest.of(tile).equals(digest)) {
       throw new IllegalStateException("a wrong tile in " + path);
@@ -163,7 +197,7 @@ final class OriginLoad implements Callable<Integer> {
             .reduce(0L, Long::sum);
     double tookS = (System.nanoTime() - startNs) / 1e9;
     double cpuS = origin.info().totalCpuDuration().orElseThrow().minus(cpuBefore).toMillis() / 1e3;
-    return "%.0f requests/s, %.1f Gbps, on %.1f cores of the origin"
+    return "%.0f requests/s, %.2f Gbps, on %.2f cores of the origin"
         .formatted((double) requests / tookS, (double) bytes.sum() * 8 / 1e9 / tookS, cpuS / tookS);
   }
 
