@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /**
  * Writes a response's body from a handler's thread. It blocks while the client is behind, so that a
@@ -29,14 +29,14 @@ public final class BodyStream extends OutputStream {
   }
 
   final Channel channel;
-  private final UnaryOperator<ByteBuf> framing;
+  private final Function<ByteBuf, ChannelFuture> writer;
   private ChannelFuture previous;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
   private long nextAtNs = System.nanoTime();
 
-  /** {@code framing} turns a piece of the body into what is written. */
-  BodyStream(Channel channel, UnaryOperator<ByteBuf> framing) {
-    this.framing = framing;
+  /** {@code writer} takes each piece, and gives the write to wait for before the next but one. */
+  BodyStream(Channel channel, Function<ByteBuf, ChannelFuture> writer) {
+    this.writer = writer;
     this.channel = channel;
     previous = channel.newSucceededFuture();
   }
@@ -83,8 +83,7 @@ public final class BodyStream extends OutputStream {
         nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
         ChannelFuture before = previous;
         previous =
-            channel.writeAndFlush(
-                new DefaultHttpContent(framing.apply(piece.readRetainedSlice(bytes))));
+writer.apply(piece.readRetainedSlice(bytes));
         await(before);
       }
     } finally {

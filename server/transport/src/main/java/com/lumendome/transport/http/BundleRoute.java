@@ -1,5 +1,9 @@
 package com.lumendome.transport.http;
 
+import java.util.HashMap;
+import java.util.concurrent.Executor;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Answers each fetch of a {@link Bundle} by its own route and thread, as if it had come alone. */
+/** Answers each fetch of a {@link Bundle} by its own route, as if it had come alone. */
 public final class BundleRoute {
   private BundleRoute() {}
 
@@ -28,25 +32,26 @@ public final class BundleRoute {
   }
 
   private static void answer(Routes routes, List<Bundle.Line> lines, Channel channel) {
+    Map<Executor, BundleTask> tasks = new HashMap<>();
     CompletableFuture<?>[] answers = new CompletableFuture<?>[lines.size()];
     for (int i = 0; i < answers.length; i++) {
-      Bundle.Line line = lines.get(i);
-      Frames frames = new Frames(channel, i);
-      answers[i] =
-          RouteCall.of(
-                  routes,
-                  new DefaultFullHttpRequest(
-                      HttpVersion.HTTP_1_1,
-                      HttpMethod.GET,
-                      line.path(),
-                      Unpooled.EMPTY_BUFFER,
-                      line.headers(),
-                      EmptyHttpHeaders.INSTANCE),
-                  frames,
-                  BundleRoute::requireForNodes)
-              .start(frames::write);
+      RouteCall call = RouteCall.of(routes, request(lines.get(i)), new Asker(channel, i), BundleRoute::requireForNodes);
+      BundleTask task = tasks.computeIfAbsent(call.threads(), its -> new BundleTask(channel, its));
+      answers[i] = new RouteCall(call.response(), task).start(new Frames(channel, task, i)::write);
     }
+    tasks.values().forEach(BundleTask::start);
     CompletableFuture.allOf(answers).join();
+    tasks.values().forEach(BundleTask::goApart);
+  }
+
+  private static FullHttpRequest request(Bundle.Line line) {
+    return new DefaultFullHttpRequest(
+        HttpVersion.HTTP_1_1,
+        HttpMethod.GET,
+        line.path(),
+        Unpooled.EMPTY_BUFFER,
+        line.headers(),
+        EmptyHttpHeaders.INSTANCE);
   }
 
   private static void requireForNodes(Access access) {
@@ -55,8 +60,11 @@ public final class BundleRoute {
     }
   }
 
-  /** The way out for the answer to one line. */
-  private record Frames(Channel channel, int line) implements Request.Caller {
+  private static ByteBuf head(Channel channel, Bundle.Frame frame) {
+    return frame.write(channel.alloc().directBuffer(Bundle.FRAME_HEAD_BYTES));
+  }
+
+  private record Asker(Channel channel, int line) implements Request.Caller {
     @Override
     public boolean hasHungUp() {
       return !channel.isActive();
@@ -65,13 +73,17 @@ public final class BundleRoute {
     @Override
     public void reassure() {
       if (channel.isWritable()) {
-        tell(Bundle.NEWS);
+        channel.writeAndFlush(
+            new DefaultHttpContent(head(channel, new Bundle.Frame(line, Bundle.NEWS, 0, 0))));
       }
     }
+  }
 
+  /** The way out for the answer to one line. */
+  private record Frames(Channel channel, BundleTask task, int line) {
     void write(Response response) {
       int length = (int) response.length();
-      BodyStream out = new BodyStream(channel, piece -> frame(response.status(), length, piece));
+      BodyStream out = new BodyStream(channel, piece -> send(response.status(), length, piece));
       boolean whole =
           RouteCall.tryToWrite(
               response,
@@ -82,18 +94,13 @@ public final class BundleRoute {
                 response.body().writeTo(out);
               });
       if (!whole || length == 0) {
-        tell(whole ? response.status() : Bundle.CUT_SHORT);
+        send(whole ? response.status() : Bundle.CUT_SHORT, 0, Unpooled.EMPTY_BUFFER);
       }
     }
 
-    private void tell(int status) {
-      channel.writeAndFlush(new DefaultHttpContent(frame(status, 0, Unpooled.EMPTY_BUFFER)));
-    }
-
-    private ByteBuf frame(int status, int bodyBytes, ByteBuf piece) {
-      Bundle.Frame head = new Bundle.Frame(line, status, bodyBytes, piece.readableBytes());
-      return Unpooled.wrappedBuffer(
-          head.write(channel.alloc().directBuffer(Bundle.FRAME_HEAD_BYTES)), piece);
+    private ChannelFuture send(int status, int bodyBytes, ByteBuf piece) {
+      Bundle.Frame frame = new Bundle.Frame(line, status, bodyBytes, piece.readableBytes());
+      return task.write(head(channel, frame), piece);
     }
   }
 }

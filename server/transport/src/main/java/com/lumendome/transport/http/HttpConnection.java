@@ -1,5 +1,6 @@
 package com.lumendome.transport.http;
 
+import io.netty.handler.codec.http.DefaultHttpContent;
 import com.lumendome.transport.pacing.Urgency;
 import com.lumendome.transport.peers.Hangup;
 import com.lumendome.transport.peers.Membership;
@@ -168,7 +169,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
     channel.write(head);
     if (withBody) {
-      response.body().writeTo(new BodyStream(channel, piece -> piece));
+      response.body().writeTo(new BodyStream(channel, piece -> channel.writeAndFlush(new DefaultHttpContent(piece))));
     }
     BodyStream.await(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
   }
