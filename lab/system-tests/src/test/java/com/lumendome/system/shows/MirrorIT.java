@@ -1,5 +1,7 @@
 package com.lumendome.system.shows;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -28,6 +30,15 @@ class MirrorIT {
           .contains("0.0 hours of shows; s1 has the least");
       assertThat(InProcess.lumen(file, 0, "publish", "gala", "--seconds=40"))
           .contains(" of 2 sites hold the base layer");
+
+      CompletableFuture<String> waiting =
+          CompletableFuture.supplyAsync(
+              () -> InProcess.lumen(file, 3, "publish", "brief", "--seconds=2", "--wait"));
+      await()
+          .atMost(Duration.ofSeconds(30))
+          .until(() -> InProcess.lumen(file, 0, "shows").contains("brief"));
+      InProcess.lumen(file, 0, "unpublish", "brief");
+      assertThat(waiting.get(30, TimeUnit.SECONDS)).contains("no longer the version on sale");
 
       assertThat(InProcess.lumen(file, 3, "publish", "late", "--seconds=40", "--wait"))
           .contains("1 of 2 sites hold the base layer. Short of cache_disk_mb: s1");

@@ -232,6 +232,11 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
     return machine.mirrorState();
   }
 
+  /** See {@link CacheMachine#lacksRoomToMirror}. */
+  public CompletableFuture<Boolean> lacksRoomToMirror(Digest show) {
+    return ask(waiter -> waiter.done().accept(machine.lacksRoomToMirror(show)));
+  }
+
   /** See {@link CacheMachine#mirroredShare}. */
   public CompletableFuture<Double> mirroredShare(Digest show, int segments) {
     return ask(waiter -> waiter.done().accept(machine.mirroredShare(show, segments)));

@@ -15,11 +15,12 @@ import java.util.Objects;
 /**
  * Which sites hold a show's base layer, by their ids.
  *
- * @param full those that lack it, and have no room for all base layers
+ * @param full those that lack it, and have no room for it
+ * @param dropped those that have stopped, since the show has been replaced or unpublished
  * @param silent those with a machine that did not answer
  */
 record MirrorSurvey(
-    List<String> holding, List<String> fetching, List<String> full, List<String> silent) {
+    List<String> holding, List<String> fetching, List<String> full, List<String> dropped, List<String> silent) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -37,7 +38,7 @@ record MirrorSurvey(
     }
     MirrorSurvey survey =
         new MirrorSurvey(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (SiteSpec site : cluster.wholeSites()) {
       List<String> machines = site.machines().ids();
       List<MirroredShow> lacking =
@@ -50,6 +51,8 @@ record MirrorSurvey(
         survey.silent.add(site.id());
       } else if (lacking.isEmpty()) {
         survey.holding.add(site.id());
+      } else if (!lacking.stream().allMatch(MirroredShow::isWanted)) {
+        survey.dropped.add(site.id());
       } else {
         (lacking.stream().anyMatch(MirroredShow::isFull) ? survey.full : survey.fetching)
             .add(site.id());
@@ -59,13 +62,14 @@ record MirrorSurvey(
   }
 
   int sites() {
-    return holding.size() + fetching.size() + full.size() + silent.size();
+    return holding.size() + fetching.size() + full.size() + dropped.size() + silent.size();
   }
 
   String text() {
     return "%d of %d sites hold the base layer".formatted(holding.size(), sites())
         + named("Fetching it", fetching)
         + named("Short of cache_disk_mb", full)
+        + named("Stopped, since it is no longer the version on sale", dropped)
         + named("Not answering", silent);
   }
 

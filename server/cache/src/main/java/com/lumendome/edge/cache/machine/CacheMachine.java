@@ -274,6 +274,11 @@ public final class CacheMachine implements TileSource, SiteCache {
     return mirror.state();
   }
 
+  /** See {@link BaseMirror#lacksRoomFor}. */
+  public boolean lacksRoomToMirror(Digest show) {
+    return mirror.lacksRoomFor(show);
+  }
+
   /** See {@link BaseMirror#sitesShareOf}. */
   public double mirroredShare(Digest show, int segments) {
     return mirror.sitesShareOf(show, segments);

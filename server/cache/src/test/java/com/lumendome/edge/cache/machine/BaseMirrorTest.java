@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.lumendome.edge.cache.machine.CacheRig.ID;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,6 +86,34 @@ class BaseMirrorTest {
 
     assertThat(IntStream.range(0, 100))
         .allMatch(it -> rig.disk.piecesOf(new SegmentKey(ID, it)).get(0));
+  }
+
+  @Test
+  void soIsOneWhoseFilesWereDeletedFromTheirFolders() {
+    CacheRig rig = new CacheRig(false);
+    rig.cache.useCatalogue(List.of(LISTED));
+    rig.pass(2 * BaseMirror.FIRST_PASS_MS);
+
+    rig.disk.emptyFolders();
+    rig.pass(BaseMirror.FIRST_PASS_MS);
+
+    assertThat(IntStream.range(0, 100))
+        .allMatch(it -> rig.disk.piecesOf(new SegmentKey(ID, it)).get(0));
+  }
+
+  /** Each disk has room for three quarters of the show. */
+  @ParameterizedTest
+  @CsvSource({"s1, false", "s2, true"})
+  void aMachineLacksRoomOnlyIfItsPartOfTheSiteDoesNotFit(String othersSite, boolean lacks) {
+    CacheRig rig = new CacheRig(false, (long) (0.75 * SHOW_BYTES / BaseMirror.DISK_SHARE));
+    FleetEdge other = new FleetEdge("s2", othersSite, "r", 1);
+    rig.cache.useSites(new FeedingFleet(new FleetEdge("s1", "s1", "r", 1), false, List.of(other)));
+    rig.cache.useCatalogue(List.of(LISTED));
+
+    rig.pass(3 * BaseMirror.FIRST_PASS_MS);
+
+    assertThat(rig.cache.lacksRoomToMirror(ID)).isEqualTo(lacks);
+    assertThat(rig.cache.mirroredShare(ID, 100) < 1).isEqualTo(lacks);
   }
 
   /** Each disk has room for three quarters of the show. */

@@ -67,10 +67,20 @@ public final class SitePlacement implements AutoCloseable {
 
   /** Of a show that this edge has not heard of yet, it has nothing. */
   private MirroredShow mirrored(Digest show) {
-    int segments = log.part(ShowCatalogue.KIND).listing(show.toString()).seconds();
+    ShowEntry entry = log.part(ShowCatalogue.KIND).listing(show.toString());
+    if (entry.seconds() == 0 && !entry.unpublished()) {
+      return new MirroredShow(0, false, true);
+    }
+    double share = Answers.await(cache.mirroredShare(show, entry.seconds()));
+    if (share >= 1) {
+      // Its files may have been deleted a moment ago.
+      Answers.await(cache.recheckDisks(List.of(show)));
+      share = Answers.await(cache.mirroredShare(show, entry.seconds()));
+    }
     return new MirroredShow(
-        segments == 0 ? 0 : Answers.await(cache.mirroredShare(show, segments)),
-        cache.mirrorState().isFull());
+        entry.unpublished() ? 0 : share,
+        Answers.await(cache.lacksRoomToMirror(show)),
+        catalogue(log).stream().anyMatch(it -> it.show().equals(show)));
   }
 
   /**

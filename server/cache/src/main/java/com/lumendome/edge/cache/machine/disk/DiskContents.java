@@ -59,6 +59,7 @@ final class DiskContents {
   private long surveyAtMs = Long.MAX_VALUE;
   private long spotCheckAtMs;
   private long listedAtMs;
+  private int spotChecks;
   private boolean spotChecking;
   private boolean loaded;
   private boolean surveying;
@@ -186,7 +187,11 @@ final class DiskContents {
         there -> {
           listedAtMs = time.nowMs();
           Set<ExtentName> names = there.stream().map(Extent::name).collect(Collectors.toSet());
+          int before = ledger.extentsOf(show).size();
           forgetAllBut(show, names);
+          if (ledger.extentsOf(show).size() < before && !surveying) {
+            surveySoon();
+          }
           there.forEach(this::found);
           recheck(shows, done);
         });
@@ -205,6 +210,10 @@ final class DiskContents {
   /** The show's own files are written again with its next piece. */
   private void suspectEmptied(Digest show) {
     ledger.remove(ExtentName.ofShow(show));
+    surveySoon();
+  }
+
+  private void surveySoon() {
     surveyAtMs = Math.min(surveyAtMs, time.nowMs() + RESURVEY_MS);
   }
 
@@ -225,7 +234,7 @@ final class DiskContents {
         });
   }
 
-  /** Looks at the shows that cannot wait for the next survey: the gone, unwanted and pinned. */
+  /** Looks at the shows that cannot wait for the next survey: the gone, unwanted and pinned. It also takes one other in turn, since a cleaner may delete files and leave their folders. */
   private void spotCheck() {
     spotChecking = true;
     listedAtMs = time.nowMs();
@@ -236,6 +245,9 @@ final class DiskContents {
           shows.removeAll(Set.copyOf(there));
           there.stream().filter(unwanted).forEach(shows::add);
           shows.addAll(ledger.pins.shows());
+          if (!there.isEmpty()) {
+            shows.add(List.copyOf(there).get(Math.floorMod(spotChecks++, there.size())));
+          }
           recheck(shows.iterator(), () -> spotChecking = false);
         });
   }

@@ -1,5 +1,7 @@
 package com.lumendome.edge.cache.machine.show;
 
+import java.util.HashSet;
+import java.util.stream.Stream;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Need;
@@ -63,6 +65,10 @@ public final class BaseMirror {
   private final long firstPassAtMs;
   private volatile List<ListedShow> catalogue = List.of();
   private volatile boolean full;
+
+  /** The shows for whose part of the site the last pass had no room. */
+  private final Set<Digest> misfits = new HashSet<>();
+
   private long passAtMs;
   private long probeAtMs;
   private long againMs = AGAIN_MS;
@@ -115,6 +121,11 @@ public final class BaseMirror {
         .orElse(1);
   }
 
+  /** Whether the base layers that this machine should keep of the show for its site do not fit. */
+  public boolean lacksRoomFor(Digest show) {
+    return misfits.contains(show) || tools.disk().unpinnedBytes() == 0;
+  }
+
   public void tick() {
     backfill.tick();
     full |= tools.disk().unpinnedBytes() == 0;
@@ -160,11 +171,14 @@ public final class BaseMirror {
     roomBytes = DISK_SHARE * tools.disk().unpinnedBytes() - backfill.plannedBytes();
     // Sharp tiles keep half of the extents.
     int extents = DiskTier.MOST_EXTENTS / 2;
+    misfits.clear();
     List<ListedShow> fitting = new ArrayList<>();
     for (ListedShow listed : catalogue) {
       extents -= Math.ceilDiv(listed.segments(), ExtentName.SEGMENTS);
       if (extents >= 0) {
         fitting.add(listed);
+      } else {
+        misfits.add(listed.show());
       }
     }
     full = extents < 0;
@@ -219,6 +233,9 @@ public final class BaseMirror {
         portion.share * Math.max(0, showBytes - backfill.plannedBytes(portion.listed.show()));
     if (roomBytes < 0) {
       full = true;
+      Stream.concat(Stream.of(portion), pass.stream())
+          .filter(it -> it.rank != OwnerRank.NONE)
+          .forEach(it -> misfits.add(it.listed.show()));
       pass.clear();
     }
     return roomBytes >= 0;
