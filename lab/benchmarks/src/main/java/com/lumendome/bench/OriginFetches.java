@@ -1,7 +1,5 @@
 package com.lumendome.bench;
 
-import java.util.concurrent.CompletableFuture;
-import com.lumendome.transport.http.Bundle;
 import com.lumendome.bench.disk.LoneViewer;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.nginx.LocalBucket;
@@ -17,6 +15,7 @@ import com.lumendome.node.Node;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.Bundle;
 import com.lumendome.transport.pacing.Urgency;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;

@@ -20,7 +20,11 @@ import java.util.Objects;
  * @param silent those with a machine that did not answer
  */
 record MirrorSurvey(
-    List<String> holding, List<String> fetching, List<String> full, List<String> dropped, List<String> silent) {
+    List<String> holding,
+    List<String> fetching,
+    List<String> full,
+    List<String> dropped,
+    List<String> silent) {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -38,7 +42,11 @@ record MirrorSurvey(
     }
     MirrorSurvey survey =
         new MirrorSurvey(
-            new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>(),
+            new ArrayList<>());
     for (SiteSpec site : cluster.wholeSites()) {
       List<String> machines = site.machines().ids();
       List<MirroredShow> lacking =

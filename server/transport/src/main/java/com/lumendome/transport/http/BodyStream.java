@@ -6,7 +6,6 @@ import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.DefaultHttpContent;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -82,8 +81,7 @@ public final class BodyStream extends OutputStream {
         }
         nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
         ChannelFuture before = previous;
-        previous =
-writer.apply(piece.readRetainedSlice(bytes));
+        previous = writer.apply(piece.readRetainedSlice(bytes));
         await(before);
       }
     } finally {

@@ -1,21 +1,21 @@
 package com.lumendome.transport.http;
 
-import java.util.HashMap;
-import java.util.concurrent.Executor;
-import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /** Answers each fetch of a {@link Bundle} by its own route, as if it had come alone. */
 public final class BundleRoute {
@@ -35,7 +35,9 @@ public final class BundleRoute {
     Map<Executor, BundleTask> tasks = new HashMap<>();
     CompletableFuture<?>[] answers = new CompletableFuture<?>[lines.size()];
     for (int i = 0; i < answers.length; i++) {
-      RouteCall call = RouteCall.of(routes, request(lines.get(i)), new Asker(channel, i), BundleRoute::requireForNodes);
+      RouteCall call =
+          RouteCall.of(
+              routes, request(lines.get(i)), new Asker(channel, i), BundleRoute::requireForNodes);
       BundleTask task = tasks.computeIfAbsent(call.threads(), its -> new BundleTask(channel, its));
       answers[i] = new RouteCall(call.response(), task).start(new Frames(channel, task, i)::write);
     }

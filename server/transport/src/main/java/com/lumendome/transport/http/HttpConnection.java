@@ -1,6 +1,5 @@
 package com.lumendome.transport.http;
 
-import io.netty.handler.codec.http.DefaultHttpContent;
 import com.lumendome.transport.pacing.Urgency;
 import com.lumendome.transport.peers.Hangup;
 import com.lumendome.transport.peers.Membership;
@@ -10,6 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
@@ -169,7 +169,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     }
     channel.write(head);
     if (withBody) {
-      response.body().writeTo(new BodyStream(channel, piece -> channel.writeAndFlush(new DefaultHttpContent(piece))));
+      response
+          .body()
+          .writeTo(
+              new BodyStream(
+                  channel, piece -> channel.writeAndFlush(new DefaultHttpContent(piece))));
     }
     BodyStream.await(channel.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT));
   }

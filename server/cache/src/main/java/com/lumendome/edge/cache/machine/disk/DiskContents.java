@@ -234,7 +234,10 @@ final class DiskContents {
         });
   }
 
-  /** Looks at the shows that cannot wait for the next survey: the gone, unwanted and pinned. It also takes one other in turn, since a cleaner may delete files and leave their folders. */
+  /**
+   * Looks at the shows that cannot wait for the next survey: the gone, unwanted and pinned. It also
+   * takes one other in turn, since a cleaner may delete files and leave their folders.
+   */
   private void spotCheck() {
     spotChecking = true;
     listedAtMs = time.nowMs();

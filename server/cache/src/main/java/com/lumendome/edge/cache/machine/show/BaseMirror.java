@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache.machine.show;
 
-import java.util.HashSet;
-import java.util.stream.Stream;
 import com.lumendome.edge.cache.machine.disk.DiskLedger;
 import com.lumendome.edge.cache.machine.disk.DiskTier;
 import com.lumendome.edge.cache.machine.fetch.Need;
@@ -18,12 +16,14 @@ import com.lumendome.media.SegmentIndex;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Puts the base layer of every show on disk, so that no viewer waits for an origin, wherever a
