@@ -24,6 +24,14 @@ public final class ShowingClock {
    */
   private static final long NEAR_US = 250_000;
 
+  /**
+   * A start that was late by more than this is made up by a jump, in the first seconds of play. By
+   * its pace alone, such a viewer would be out of step for up to five seconds.
+   */
+  private static final long FIRST_NEAR_US = 50_000;
+
+  private static final long FIRST_US = 2_000_000;
+
   private static final int SLEW = 20;
 
   /** Up to this far behind, a player plays on until its buffer reaches the others. */
@@ -141,7 +149,8 @@ public final class ShowingClock {
       return null;
     }
     long inHandUs = buffer.firstMissingBase() * Grid.SEGMENT_US;
-    if (aheadUs < -NEAR_US && inHandUs >= Math.min(endUs(), targetUs + LEAD_US)) {
+    long nearUs = clock.playedUs() < FIRST_US ? FIRST_NEAR_US : NEAR_US;
+    if (aheadUs < -nearUs && inHandUs >= Math.min(endUs(), targetUs + LEAD_US)) {
       return new Jump(targetUs, nowUs);
     }
     long nextUs = (Math.floorDiv(targetUs + LEAD_US, Grid.SEGMENT_US) + 1) * Grid.SEGMENT_US;
