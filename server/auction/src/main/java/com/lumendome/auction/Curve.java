@@ -74,9 +74,9 @@ final class Curve {
     return top;
   }
 
-  /** All that is bought at a price, which is the floor or more. */
+  /** All that is bought at a price, or at the floor if that is higher. */
   int bytesAt(int price) {
-    return bought[Math.min(price, top + 1)];
+    return bought[Math.clamp(price, floor, top + 1)];
   }
 
   /** The lowest price at which the curve asks for no more than this; 0 if it never asks more. */

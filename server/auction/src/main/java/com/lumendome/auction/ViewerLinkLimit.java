@@ -4,23 +4,43 @@ import com.lumendome.media.Grid;
 
 /** What a viewer's own link allows, whatever the site could send. All rates are bytes a second. */
 final class ViewerLinkLimit {
-  /** Earlier lots take some of the time until a segment starts. */
-  private static final double LEAD_SHARE = 0.8;
+  /** The rim of a view may come this late, since the middle is sent first. */
+  private static final long LATE_US = 50_000;
 
-  /** A view is better filled at a low level within this than sharply, and half of it late. */
-  private static final double LATE_SHARE = 0.14;
+  /** Tiles of the segment on screen may take this part of what is left of it. */
+  private static final double ON_SCREEN_SHARE = 0.35;
 
-  /** Room for a turn to go first, and for the next bid to ask for more. */
-  private static final long SPARE_US = 200_000;
+  /** With the lot's margin, this is room for the next bid to ask for more. */
+  private static final long SPARE_US = 50_000;
 
   private ViewerLinkLimit() {}
 
   /**
-   * The most that can still be of use to a segment, if it starts so soon (or started: negative).
+   * The lowest price at which a lot's curve fits the link in time. The segment on screen and the
+   * next share the time until that one starts, at one price, so a turn spoils neither for the other.
+   *
+   * @param leadUs until the lot's segment starts, which is negative once it has
    */
-  static double timelyBytes(double rate, long leadUs) {
-    long leftUs = Grid.SEGMENT_US + Math.min(0, leadUs);
-    return rate * (LEAD_SHARE * Math.max(0, leadUs) + LATE_SHARE * leftUs) / 1e6;
+  static int timelyStep(Lot lot, Curve curve, double rate, long leadUs) {
+    boolean onScreen = leadUs <= 0;
+    long leftUs = onScreen ? leadUs + Grid.SEGMENT_US : leadUs;
+    double bytes = rate * (leftUs + LATE_US) / 1e6;
+    int step = curve.lowestStepWithin(onScreen ? ON_SCREEN_SHARE * rate * leftUs / 1e6 : bytes);
+    Lot other = lot.book.lotOf(lot.segment + (onScreen ? 1 : -1));
+    if (other == null || leadUs >= Grid.SEGMENT_US) {
+      return step;
+    }
+    for (int entry = 0; entry < other.curveLength; entry++) {
+      int from = Curve.step(other.curve[entry]) - other.lift;
+      if (from < step || curve.bytesAt(from + 1) > bytes) {
+        break;
+      }
+      bytes -= Curve.bytes(other.curve[entry]);
+      if (curve.bytesAt(from) > bytes) {
+        return from + 1;
+      }
+    }
+    return Math.max(step, curve.lowestStepWithin(bytes));
   }
 
   /** Whether a lot should wait for a fresher bid, because an early start would buy it no more. */

@@ -122,6 +122,19 @@ class AuctionTest {
   }
 
   @Test
+  void afterATurnTheSegmentOnScreenLeavesTheNextItsShareOfASlowLink() {
+    Viewer viewer = site.join("ann", _ -> view(24, 12, 1));
+    viewer.linkBytesPerSecond = BASE + 600_000;
+    site.run(4_250);
+    viewer.bytes = 0;
+    viewer.sharesByBid = _ -> view(36, 12, 1);
+    site.run(750);
+    assertThat(viewer.level(3, 40)).isGreaterThanOrEqualTo(2);
+    assertThat(viewer.level(4, 40)).isGreaterThanOrEqualTo(2);
+    assertThat(viewer.bytes).isLessThan((long) (0.8 * 600_000));
+  }
+
+  @Test
   void whatOnlyTheViewersLinkLimitsIsSoldJustInTime() {
     Viewer viewer = site.join("ann", _ -> view(24, 12, 1));
     viewer.linkBytesPerSecond = 1_000_000;
@@ -159,6 +172,30 @@ class AuctionTest {
     late.bytes = 0;
     site.run(4_000);
     assertThat((double) early.bytes).isCloseTo((double) late.bytes, withinPercentage(15));
+  }
+
+  @Test
+  void aHardPictureGetsMoreThanAFairShareForGood() {
+    fill();
+    float[] shares = unevenView(new Random(2));
+    Viewer viewer = site.join("ann", _ -> shares);
+    viewer.index = FakeSite.picture(4);
+    site.run(20_000);
+    viewer.bytes = 0;
+    site.run(20_000);
+    assertThat(viewer.bytes / 20.0).isGreaterThan(1.6 * SHARE);
+  }
+
+  @Test
+  void aFakerOnAHardPictureIsHeldToWhatThatPictureNeeds() {
+    fill();
+    Viewer faker = site.join("eve", bid -> view(bid % 6 * 12, 12, 1));
+    faker.index = FakeSite.picture(4);
+    site.run(20_000);
+    faker.bytes = 0;
+    site.run(40_000);
+    double needed = Math.pow(10, 0.4 * 0.75) * SHARE;
+    assertThat(faker.bytes / 40.0).isLessThan(1.15 * needed);
   }
 
   @Test

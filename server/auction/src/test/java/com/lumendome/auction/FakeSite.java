@@ -18,15 +18,7 @@ import java.util.stream.IntStream;
 /** A link with no base layer, whose viewers bid four times a second and start together at 1 s. */
 class FakeSite implements Market {
   private static final long TICK_US = 25_000;
-  private static final SegmentIndex INDEX =
-      new SegmentIndex(
-          IntStream.range(0, Grid.LEVELS * Grid.TILES)
-              .mapToObj(entry -> entry / Grid.TILES)
-              .map(
-                  level ->
-                      new SegmentIndex.Entry(
-                          Grid.sphereBytes(level) / Grid.TILES, 30 + 3 * level, Digest.ZERO))
-              .toList());
+  private static final SegmentIndex INDEX = picture(0);
 
   final Auction auction = new Auction();
   final List<Viewer> viewers = new ArrayList<>();
@@ -36,6 +28,18 @@ class FakeSite implements Market {
 
   FakeSite(double bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
+  }
+
+  /** Every tile has the usual sizes, and is so much worse than usual at each. */
+  static SegmentIndex picture(double worseDb) {
+    return new SegmentIndex(
+        IntStream.range(0, Grid.LEVELS * Grid.TILES)
+            .mapToObj(entry -> entry / Grid.TILES)
+            .map(
+                level ->
+                    new SegmentIndex.Entry(
+                        Grid.sphereBytes(level) / Grid.TILES, 30 + 3 * level - worseDb, Digest.ZERO))
+            .toList());
   }
 
   /** Equal shares of {@code count} tiles, which add up to {@code total}. */
@@ -71,6 +75,7 @@ class FakeSite implements Market {
     private final String name;
     private final Map<Integer, Integer> levels = new HashMap<>();
     IntFunction<float[]> sharesByBid;
+    SegmentIndex index = INDEX;
     double linkBytesPerSecond = 1e8;
     int maxLevel = Grid.TOP_LEVEL;
     double degPerBid;
@@ -127,9 +132,15 @@ class FakeSite implements Market {
       return linkBytesPerSecond;
     }
 
+    /** As a site's sessions have. */
+    @Override
+    public long marginUs() {
+      return 30_000;
+    }
+
     @Override
     public SegmentIndex index(int segment) {
-      return INDEX;
+      return index;
     }
 
     @Override
@@ -148,7 +159,7 @@ class FakeSite implements Market {
         misses++;
         return false;
       }
-      int size = INDEX.size(tile, level);
+      int size = index.size(tile, level);
       levels.put(segment * Grid.TILES + tile, level);
       left -= size;
       bytes += size;
