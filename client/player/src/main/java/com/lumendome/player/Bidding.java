@@ -123,6 +123,7 @@ public final class Bidding {
       return;
     }
     predictor.roundTrip(meter.roundTripUs());
+    predictor.sendingTime(meter.sendingUs(nowUs));
     List<Window> windows =
         watching
             ? limit.apply(

@@ -53,6 +53,11 @@ final class FrugalPredictor implements Predictor {
   }
 
   @Override
+  public void sendingTime(long sendingUs) {
+    calibrated().sendingTime(sendingUs);
+  }
+
+  @Override
   public void crowdMap(int segment, byte[] map) {
     calibrated().crowdMap(segment, map);
   }

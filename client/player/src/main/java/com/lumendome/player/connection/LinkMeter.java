@@ -24,10 +24,16 @@ public final class LinkMeter {
   /** With no burst long enough to time for this long, the link may be faster than it was. */
   private static final long PROBE_US = 1_000_000;
 
+  /** A segment comes in one go, so the load is averaged over a few. */
+  private static final double LOAD_MEMORY_US = 3e6;
+
   private Rates reported = new Rates();
   private final Rates timed = new Rates();
   private long roundTripUs;
   private long sampledAtUs;
+  private double recentBytes;
+  private double loadBytesPerSecond;
+  private long loadAtUs = Long.MIN_VALUE / 2;
 
   /** What one connection has brought since its last beat. */
   static final class Burst {
@@ -67,6 +73,7 @@ public final class LinkMeter {
   /** Any message after the beat; only media makes a burst long enough to time. */
   public void message(Burst burst, int bytes, boolean media, int recordBytes, long nowUs) {
     burst.bytes += bytes;
+    recentBytes += bytes;
     if (!media) {
       return;
     }
@@ -94,6 +101,15 @@ public final class LinkMeter {
 
   public long roundTripUs() {
     return roundTripUs;
+  }
+
+  /** How long the link needs for a second of what it has lately carried. It is 0 if unknown. */
+  public long sendingUs(long nowUs) {
+    double kept = Math.exp((loadAtUs - nowUs) / LOAD_MEMORY_US);
+    loadBytesPerSecond = kept * loadBytesPerSecond + recentBytes * 1e6 / LOAD_MEMORY_US;
+    loadAtUs = nowUs;
+    recentBytes = 0;
+    return bytesPerSecond() == 0 ? 0 : (long) (1e6 * Math.min(1, loadBytesPerSecond / bytesPerSecond()));
   }
 
   /** What the site is told, which may be a guess. It is 0 until a burst has come. */

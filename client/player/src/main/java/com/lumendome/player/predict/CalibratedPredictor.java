@@ -50,10 +50,16 @@ public final class CalibratedPredictor implements Predictor {
   private BlurredViewport view = BlurredViewport.STANDARD;
   private boolean lensChanged;
   private long roundTripUs;
+  private long sendingUs;
 
   @Override
   public void roundTrip(long latestUs) {
     roundTripUs = latestUs;
+  }
+
+  @Override
+  public void sendingTime(long latestUs) {
+    sendingUs = latestUs;
   }
 
   @Override
@@ -91,6 +97,7 @@ public final class CalibratedPredictor implements Predictor {
             positionUs,
             waitUs,
             predicted,
+            new Glance(head, roundTripUs + sendingUs),
             outlook.prospects(positionUs, predicted.end()),
             haunts,
             view);

@@ -17,6 +17,7 @@ final class Forecast {
   private final long positionUs;
   private final long waitUs;
   private final Drift drift;
+  private final Glance glance;
   private final List<ExpectedTurn> prospects;
   private final RestingViewPrior haunts;
   private final BlurredViewport view;
@@ -25,6 +26,7 @@ final class Forecast {
       long positionUs,
       long waitUs,
       Drift drift,
+      Glance glance,
       List<ExpectedTurn> prospects,
       RestingViewPrior haunts,
       BlurredViewport view) {
@@ -32,6 +34,7 @@ final class Forecast {
     this.positionUs = positionUs;
     this.waitUs = waitUs;
     this.drift = drift;
+    this.glance = glance;
     this.prospects = prospects;
     this.haunts = haunts;
   }
@@ -48,6 +51,9 @@ final class Forecast {
       unturned -= addStages(prospect, gaze, fromUs, untilUs, shares);
     }
     gaze.add(0, 0, 0, unturned, shares);
+    if (gaze.aside > 0) {
+      view.add(gaze.yawDeg, gaze.pitchDeg, Glance.SPREAD_DEG, gaze.aside, shares);
+    }
     haunts.add((int) (fromUs / Grid.SEGMENT_US), gaze.lost, shares);
   }
 
@@ -87,6 +93,7 @@ final class Forecast {
     final double pitchDeg;
     final double yawVariance;
     final double lost;
+    final double aside;
 
     Gaze(Drift drift, double fromS, double untilS) {
       double middleS = (fromS + untilS) / 2;
@@ -96,12 +103,13 @@ final class Forecast {
       pitchDeg = drift.pitchDeg(middleS);
       yawVariance = errorDeg * errorDeg + sweptDeg * sweptDeg / 12;
       lost = drift.lost(middleS);
+      aside = glance.chance(middleS);
     }
 
     void add(double turnDeg, double riseDeg, double turnVariance, double weight, float[] shares) {
       if (weight > NEGLIGIBLE) {
         double errorDeg = Math.sqrt(yawVariance + turnVariance);
-        view.add(yawDeg + turnDeg, pitchDeg + riseDeg, errorDeg, weight * (1 - lost), shares);
+        view.add(yawDeg + turnDeg, pitchDeg + riseDeg, errorDeg, weight * (1 - lost - aside), shares);
       }
     }
   }

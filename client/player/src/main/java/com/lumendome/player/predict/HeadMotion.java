@@ -18,6 +18,12 @@ final class HeadMotion {
   private static final double REST_SPEED = 15;
   private static final double REST_PART = 0.15;
 
+  /** Long enough to span a few glances. */
+  private static final double USUAL_SPEED_MEMORY_S = 15;
+
+  /** Of a concert's audience, until this head has shown its own. */
+  private static final double FIRST_USUAL_SPEED = 15;
+
   private Pose pose = Pose.FRONT;
   private Pose stepPose = Pose.FRONT;
   private long stepUs = Long.MIN_VALUE / 2;
@@ -26,6 +32,7 @@ final class HeadMotion {
   private double growthPerS;
   private double turnedDeg;
   private double topSpeed = REST_SPEED;
+  private double usualSpeed = FIRST_USUAL_SPEED;
 
   HeadMotion copy() {
     HeadMotion copy = new HeadMotion();
@@ -37,6 +44,7 @@ final class HeadMotion {
     copy.growthPerS = growthPerS;
     copy.turnedDeg = turnedDeg;
     copy.topSpeed = topSpeed;
+    copy.usualSpeed = usualSpeed;
     return copy;
   }
 
@@ -65,6 +73,7 @@ final class HeadMotion {
     }
     turnedDeg += speed * seconds;
     topSpeed = Math.max(topSpeed, speed);
+    usualSpeed += (speed - usualSpeed) * Math.min(sinceUs, MAX_STEP_US) / 1e6 / USUAL_SPEED_MEMORY_S;
     stepPose = latest;
     stepUs = nowUs;
   }
@@ -89,6 +98,11 @@ final class HeadMotion {
   /** How far the turn under way has come, in seconds at its top speed. */
   double turnedS() {
     return turnedDeg / topSpeed;
+  }
+
+  /** The mean speed over its rests and its turns. */
+  double usualSpeed() {
+    return usualSpeed;
   }
 
   double speed() {

@@ -55,6 +55,12 @@ public interface Predictor {
   /** The round trip to the site, or 0 if it is not known yet. It comes before each prediction. */
   default void roundTrip(long roundTripUs) {}
 
+  /**
+   * How long the viewer's own link takes for a second of what it has lately been sent, and so for
+   * another view after a turn. It is at most a second, and comes before each prediction.
+   */
+  default void sendingTime(long sendingUs) {}
+
   /** Earlier viewers' behavior in a segment that is a few seconds ahead. It may be malformed. */
   default void crowdMap(int segment, byte[] map) {}
 }

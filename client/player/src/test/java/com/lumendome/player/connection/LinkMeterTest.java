@@ -29,6 +29,19 @@ class LinkMeterTest {
     assertThat(meter.bytesPerSecond()).isBetween(499_000, 501_000);
   }
 
+  @Test
+  void theSendingTimeIsThePartOfEachSecondThatTheLinkIsBusy() {
+    assertThat(meter.sendingUs(nowUs)).isZero();
+    long sendingUs = 0;
+    for (long startUs = 0; startUs < 30_000_000; startUs += 250_000) {
+      nowUs = startUs;
+      burst(50_000, 500_000);
+      sendingUs = meter.sendingUs(nowUs);
+    }
+
+    assertThat(sendingUs).isCloseTo(400_000, withinPercentage(10));
+  }
+
   /** The site's bursts are as long as the reported rate allows. */
   @ParameterizedTest
   @ValueSource(ints = {200_000, 500_000, 5_000_000})

@@ -89,6 +89,20 @@ class CalibratedPredictorTest {
     assertThat(shareNear(90, 2_500)).isGreaterThan(0.9);
   }
 
+  @ParameterizedTest
+  @CsvSource({"90, 900, true", "90, 50, false", "0, 900, false"})
+  void bidsBesideTheViewOnlyForAHeadThatGlancesBehindABusyLink(
+      double glanceDeg, long sendingMs, boolean beside) {
+    for (int glance = 0; glance < 30; glance++) {
+      moveUntil(nowMs + 500, glance % 2 == 0 ? 2 * glanceDeg : -2 * glanceDeg);
+      moveUntil(nowMs + 2_500, 0);
+    }
+    predictor.sendingTime(sendingMs * 1_000);
+
+    assertThat(shareNear(105, nowMs + 1_000)).isBetween(beside ? 0.01 : 0, beside ? 0.1 : 0.002);
+    assertThat(shareNear(0, nowMs + 1_000)).isGreaterThan(0.85);
+  }
+
   @Test
   void leadsAMovingHead() {
     moveUntil(900, 100);
