@@ -120,6 +120,9 @@ public final class Player {
     if (scheduled) {
       named.add(Ability.SHOWING);
     }
+    if (config.decoders().needsAv1Early()) {
+      named.add(Ability.EARLY);
+    }
     this.homeSearch = newHomeSearch();
   }
 

@@ -156,6 +156,10 @@ public final class PlayerRig implements Dialer, PlayerListener {
   }
 
   public PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities) {
+    this(seed, sites, refuges, abilities, DecoderLimits.DEFAULT);
+  }
+
+  public PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities, DecoderLimits decoders) {
     PlayerConfig config =
         new PlayerConfig(
             "ticket",
@@ -165,7 +169,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
             5,
             true,
             true,
-            DecoderLimits.DEFAULT,
+            decoders,
             null,
             abilities);
     player =

@@ -12,6 +12,9 @@ public record DecoderLimits(int count, int framesPerSecond) {
   /** For an application that says nothing: three decoders, which keep up with any view. */
   public static final DecoderLimits DEFAULT = new DecoderLimits(3, Integer.MAX_VALUE);
 
+  /** From this speed, early tiles cost more than they gain. See journal/av1.md. */
+  private static final int PROMPT_FRAMES_PER_SECOND = 5_000;
+
   public DecoderLimits {
     if (count < 1 || framesPerSecond < 1) {
       throw new BadInputException(
@@ -20,5 +23,10 @@ public record DecoderLimits(int count, int framesPerSecond) {
               + " and "
               + framesPerSecond);
     }
+  }
+
+  /** AV1's tiles are decoded whole, one after another, so a view's last may miss its first frame. */
+  public boolean needsAv1Early() {
+    return framesPerSecond < PROMPT_FRAMES_PER_SECOND;
   }
 }

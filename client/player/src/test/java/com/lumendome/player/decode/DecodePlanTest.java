@@ -1,4 +1,7 @@
 package com.lumendome.player.decode;
+import java.util.Set;
+import com.lumendome.protocol.Ability;
+import com.lumendome.player.PlayerRig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -25,6 +28,15 @@ class DecodePlanTest {
           List.of(1_920, 3_840, 3_840, 7_680, 7_680, 7_680),
           Collections.nCopies(Grid.LEVELS, 1),
           1);
+
+  @ParameterizedTest
+  @CsvSource({"4999, true", "5000, false"})
+  void onlyAPlayerWithSlowDecodersAsksForEarlyTiles(int framesPerSecond, boolean early) {
+    DecoderLimits decoders = new DecoderLimits(3, framesPerSecond);
+    PlayerRig rig = new PlayerRig(1, List.of("home"), List.of(), Set.of(), decoders);
+
+    assertThat(rig.sockets.getFirst().hello.can(Ability.EARLY)).isEqualTo(early);
+  }
 
   @ParameterizedTest
   @CsvSource({

@@ -1,4 +1,10 @@
 package com.lumendome.edge.site;
+import static java.util.Collections.nCopies;
+import java.util.Set;
+import com.lumendome.media.Catalog;
+import com.lumendome.protocol.Ability;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.VideoCodec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +46,31 @@ class SiteTest {
 
     assertThat(viewer.received)
         .containsSubsequence(start, viewer.got(SiteMessage.BasePiece.class).getFirst());
+  }
+
+  @Test
+  void aViewerThatAsksForItGetsTilesEarlyOnlyInAv1() {
+    long usualMs = msUntilATileOfTheFifthSegment(VideoCodec.AV1, Set.of());
+
+    assertThat(usualMs - msUntilATileOfTheFifthSegment(VideoCodec.AV1, Set.of(Ability.EARLY)))
+        .isBetween(200L, 250L);
+    assertThat(msUntilATileOfTheFifthSegment(VideoCodec.H264, Set.of(Ability.EARLY)))
+        .isEqualTo(usualMs);
+  }
+
+  /** On a link that is the viewer's limit, so that tiles are sent as late as they may be. */
+  private static long msUntilATileOfTheFifthSegment(VideoCodec codec, Set<Ability> abilities) {
+    SiteRig rig = new SiteRig(new Auction());
+    VideoFormat format =
+        new VideoFormat(30, false, nCopies(6, 768), nCopies(6, 1), 150, codec, 1);
+    rig.catalog = Catalog.of("encore", format, nCopies(SiteRig.SEGMENTS, rig.index(0).digest()));
+    rig.abilities = abilities;
+    Viewer viewer = rig.join(1).getFirst();
+    viewer.bytesPerSecond = 1_500_000;
+    while (viewer.got(TilePiece.class).stream().noneMatch(piece -> piece.segment() >= 4)) {
+      rig.run(25);
+    }
+    return rig.nowUs / 1_000;
   }
 
   @Test
