@@ -159,19 +159,15 @@ public final class PlayerRig implements Dialer, PlayerListener {
     this(seed, sites, refuges, abilities, DecoderLimits.DEFAULT);
   }
 
-  public PlayerRig(long seed, List<String> sites, List<String> refuges, Set<Ability> abilities, DecoderLimits decoders) {
+  public PlayerRig(
+      long seed,
+      List<String> sites,
+      List<String> refuges,
+      Set<Ability> abilities,
+      DecoderLimits decoders) {
     PlayerConfig config =
         new PlayerConfig(
-            "ticket",
-            SHOW.id(),
-            sites,
-            refuges,
-            5,
-            true,
-            true,
-            decoders,
-            null,
-            abilities);
+            "ticket", SHOW.id(), sites, refuges, 5, true, true, decoders, null, abilities);
     player =
         new Player(
             config,

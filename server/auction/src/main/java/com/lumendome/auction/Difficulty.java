@@ -1,7 +1,7 @@
 package com.lumendome.auction;
-import com.lumendome.media.SegmentIndex;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
 
 /**
  * How many more bytes than usual a view needs to look as good as the others. Payments are divided
@@ -31,7 +31,9 @@ final class Difficulty {
     return tiles;
   }
 
-  /** In steps of the price, for a view of each tile for so many seconds, which add up to a total. */
+  /**
+   * In steps of the price, for a view of each tile for so many seconds, which add up to a total.
+   */
   int steps(Ladder ladder, float[] seconds, float total) {
     float[] tiles = ladder.difficulties();
     float sum = 0;

@@ -17,7 +17,8 @@ final class ViewerLinkLimit {
 
   /**
    * The lowest price at which a lot's curve fits the link in time. The segment on screen and the
-   * next share the time until that one starts, at one price, so a turn spoils neither for the other.
+   * next share the time until that one starts, at one price, so a turn spoils neither for the
+   * other.
    *
    * @param leadUs until the lot's segment starts, which is negative once it has
    */

@@ -38,7 +38,9 @@ class FakeSite implements Market {
             .map(
                 level ->
                     new SegmentIndex.Entry(
-                        Grid.sphereBytes(level) / Grid.TILES, 30 + 3 * level - worseDb, Digest.ZERO))
+                        Grid.sphereBytes(level) / Grid.TILES,
+                        30 + 3 * level - worseDb,
+                        Digest.ZERO))
             .toList());
   }
 

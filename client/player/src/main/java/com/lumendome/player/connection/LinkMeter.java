@@ -109,7 +109,9 @@ public final class LinkMeter {
     loadBytesPerSecond = kept * loadBytesPerSecond + recentBytes * 1e6 / LOAD_MEMORY_US;
     loadAtUs = nowUs;
     recentBytes = 0;
-    return bytesPerSecond() == 0 ? 0 : (long) (1e6 * Math.min(1, loadBytesPerSecond / bytesPerSecond()));
+    return bytesPerSecond() == 0
+        ? 0
+        : (long) (1e6 * Math.min(1, loadBytesPerSecond / bytesPerSecond()));
   }
 
   /** What the site is told, which may be a guess. It is 0 until a burst has come. */

@@ -25,7 +25,9 @@ public record DecoderLimits(int count, int framesPerSecond) {
     }
   }
 
-  /** AV1's tiles are decoded whole, one after another, so a view's last may miss its first frame. */
+  /**
+   * AV1's tiles are decoded whole, one after another, so a view's last may miss its first frame.
+   */
   public boolean needsAv1Early() {
     return framesPerSecond < PROMPT_FRAMES_PER_SECOND;
   }

@@ -109,7 +109,8 @@ final class Forecast {
     void add(double turnDeg, double riseDeg, double turnVariance, double weight, float[] shares) {
       if (weight > NEGLIGIBLE) {
         double errorDeg = Math.sqrt(yawVariance + turnVariance);
-        view.add(yawDeg + turnDeg, pitchDeg + riseDeg, errorDeg, weight * (1 - lost - aside), shares);
+        view.add(
+            yawDeg + turnDeg, pitchDeg + riseDeg, errorDeg, weight * (1 - lost - aside), shares);
       }
     }
   }

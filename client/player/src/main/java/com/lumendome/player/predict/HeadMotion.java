@@ -73,7 +73,8 @@ final class HeadMotion {
     }
     turnedDeg += speed * seconds;
     topSpeed = Math.max(topSpeed, speed);
-    usualSpeed += (speed - usualSpeed) * Math.min(sinceUs, MAX_STEP_US) / 1e6 / USUAL_SPEED_MEMORY_S;
+    usualSpeed +=
+        (speed - usualSpeed) * Math.min(sinceUs, MAX_STEP_US) / 1e6 / USUAL_SPEED_MEMORY_S;
     stepPose = latest;
     stepUs = nowUs;
   }

@@ -1,7 +1,4 @@
 package com.lumendome.player.decode;
-import java.util.Set;
-import com.lumendome.protocol.Ability;
-import com.lumendome.player.PlayerRig;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.player.PlayerRig;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Window;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;

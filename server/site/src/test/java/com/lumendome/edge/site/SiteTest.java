@@ -1,11 +1,6 @@
 package com.lumendome.edge.site;
-import static java.util.Collections.nCopies;
-import java.util.Set;
-import com.lumendome.media.Catalog;
-import com.lumendome.protocol.Ability;
-import com.lumendome.media.VideoFormat;
-import com.lumendome.media.VideoCodec;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Allocator;
@@ -16,7 +11,11 @@ import com.lumendome.edge.site.SiteRig.Tick;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.session.Roster;
+import com.lumendome.media.Catalog;
 import com.lumendome.media.Grid;
+import com.lumendome.media.VideoCodec;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
@@ -31,6 +30,7 @@ import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,8 +61,7 @@ class SiteTest {
   /** On a link that is the viewer's limit, so that tiles are sent as late as they may be. */
   private static long msUntilATileOfTheFifthSegment(VideoCodec codec, Set<Ability> abilities) {
     SiteRig rig = new SiteRig(new Auction());
-    VideoFormat format =
-        new VideoFormat(30, false, nCopies(6, 768), nCopies(6, 1), 150, codec, 1);
+    VideoFormat format = new VideoFormat(30, false, nCopies(6, 768), nCopies(6, 1), 150, codec, 1);
     rig.catalog = Catalog.of("encore", format, nCopies(SiteRig.SEGMENTS, rig.index(0).digest()));
     rig.abilities = abilities;
     Viewer viewer = rig.join(1).getFirst();
