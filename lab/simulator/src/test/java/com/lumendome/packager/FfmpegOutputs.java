@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.packager.container.Mp4Tags;
 import com.lumendome.packager.container.PacketTimes;
@@ -49,7 +50,12 @@ public final class FfmpegOutputs {
             stream, stream, new SphereTags(stream.toString(), ""), FilmLayout.AS_TAGGED);
     int width =
         LadderCalibration.forSource(
-                picture.detail(), picture.eyes(), picture.cover(), FilmRates.USUAL, false)
+                picture.detail(),
+                picture.eyes(),
+                picture.cover(),
+                VideoCodec.H264,
+                FilmRates.USUAL,
+                false)
             .widths()
             .getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);

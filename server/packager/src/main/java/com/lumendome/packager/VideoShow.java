@@ -61,7 +61,7 @@ public final class VideoShow implements ShowMaker {
   private final ClipEncoder encoder;
   private final OptionalInt length;
   private final LadderCalibration ladder;
-  private final Consumer<String> warnings;
+  private Consumer<String> warnings;
   private @Nullable FilmCoding film;
 
   private record SegmentSizes(Digest digest, List<Integer> packBytes) {}
@@ -138,6 +138,7 @@ public final class VideoShow implements ShowMaker {
             Math.max(picture.detail(), encoder.leastWidth()),
             picture.eyes(),
             picture.cover(),
+            codec,
             rates,
             encoding < ENCODING_OF_070);
     // A manifest checks the title and the length.
@@ -188,6 +189,13 @@ public final class VideoShow implements ShowMaker {
     }
     earlier.add(as(ENCODING_OF_061, layout));
     earlier.add(as(ENCODING_OF_060, layout.inRelease06()));
+    return earlier;
+  }
+
+  /** The same film as release 0.6 encodes it, which is all that its players can show. */
+  public VideoShow forPlayersOf06() throws IOException {
+    VideoShow earlier = as(loopsSound() ? LOOPED_SOUND_ENCODING : ENCODING_OF_061, layout);
+    earlier.warnings = warnings;
     return earlier;
   }
 

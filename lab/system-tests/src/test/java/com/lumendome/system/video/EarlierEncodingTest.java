@@ -92,6 +92,17 @@ class EarlierEncodingTest {
   }
 
   @Test
+  void aPublishForOldPlayersGivesTheLastReleasesShow() throws Exception {
+    String last =
+        publish(earlierReleases(folder.resolve("film.mov"), OptionalInt.empty()).getFirst());
+    Folders.delete(folder.resolve("shows", last));
+
+    assertThat(publishAgain(0, "--for-old-players")).endsWith(last);
+    assertThat(publishAgain(2, "--for-old-players", "--sound-kbps=256"))
+        .contains("takes no others");
+  }
+
+  @Test
   void aLostDateFailsTheRepairUntilTheCatalogueCanTellIt() throws Exception {
     String[] nodes = {"registrar1", "registrar2", "registrar3", "origin1"};
     club.start(nodes);

@@ -30,6 +30,7 @@ final class FilmOptions {
           "--base-kbps",
           "--top-kbps",
           "--sound-kbps",
+          "--for-old-players",
           "--part",
           "--join",
           "--parts-folder");
@@ -92,6 +93,13 @@ final class FilmOptions {
           "The rate of a video's sound in Opus, which ambisonics takes twice; default ${DEFAULT-VALUE}.")
   private int soundKbps = FilmRates.USUAL.soundKbps();
 
+  // Off, since it needs over half as much link again. See journal/film-ladder.md.
+  @Option(
+      names = "--for-old-players",
+      description =
+          "Encode a video as release 0.6 did, which needs more link. Give it until no viewer has a player of that release.")
+  boolean forOldPlayers;
+
   @Option(
       names = "--part",
       paramLabel = "K/N",
@@ -119,6 +127,10 @@ final class FilmOptions {
     }
     if (av1Only && codec != VideoCodec.AV1 && !given.hasMatchedOption("--keep")) {
       throw new BadInputException("--av1-only goes only with --codec av1");
+    }
+    if (forOldPlayers && !rates().equals(FilmRates.USUAL)) {
+      throw new BadInputException(
+          "--for-old-players has that release's rates, and takes no others");
     }
     if (part != null && join != null) {
       throw new BadInputException("--part does not go with --join, which comes after all parts");

@@ -272,14 +272,16 @@ public final class PublishCommand implements Callable<Integer> {
     if (given.hasMatchedOption("--seed")) {
       throw new BadInputException("--seed is for synthetic shows, and does not go with --video");
     }
-    return new VideoShow(
-        title,
-        file,
-        given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
-        film.codec,
-        film.layout(),
-        film.rates(),
-        this::note);
+    VideoShow show =
+        new VideoShow(
+            title,
+            file,
+            given.hasMatchedOption("--seconds") ? OptionalInt.of(seconds) : OptionalInt.empty(),
+            film.codec,
+            film.layout(),
+            film.rates(),
+            this::note);
+    return film.forOldPlayers ? show.forPlayersOf06() : show;
   }
 
   private void note(String note) {

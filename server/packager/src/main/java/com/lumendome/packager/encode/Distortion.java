@@ -35,6 +35,12 @@ public final class Distortion {
             .results()
             .mapToDouble(m -> m.group(1) == null ? 0 : Grid.mse(Double.parseDouble(m.group(1))))
             .toArray();
+    return psnrsDb(errors, tiles, frames, tileOfLine);
+  }
+
+  /** The same, from each frame's mean squared error. */
+  static double[] psnrsDb(double[] errors, int tiles, int frames, IntUnaryOperator tileOfLine)
+      throws IOException {
     if (errors.length != tiles * frames) {
       throw new IOException("ffmpeg measured " + errors.length + " frames of " + tiles * frames);
     }

@@ -1,6 +1,7 @@
 package com.lumendome.packager.encode;
 
 import static com.lumendome.media.Grid.COLUMNS;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.lumendome.media.Chunks;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
@@ -10,6 +11,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -21,36 +24,74 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
 
   /** The tiles, by rendition and then by column. */
   List<List<CodedTile>> encodeAndMeasure() throws IOException {
-    List<List<byte[]>> coded = encode();
-    int frames = second.frameRate();
-    Ffmpeg.Command command = Ffmpeg.ffmpeg().options(second.input(row));
-    StringBuilder graph = new StringBuilder(tileByTile() + "," + Distortion.prepare(frames));
-    for (int i = 0; i < renditions.size(); i++) {
-      command.options(encoder.input(name(i)));
-      graph.append(
-          "[source%1$s];[%2$s]%3$s,%4$s[decoded%1$s];[source%1$s][decoded%1$s]psnr=f=%5$s.log"
-              .formatted(i, i + 1, scale(second.width()), Distortion.prepare(frames), name(i)));
-    }
-    command
-        .options(
-            "-filter_complex_threads 1 -filter_complex %s -fps_mode passthrough -f null -", graph)
-        .run(second.folder());
+    String pictures = "row" + row + ".pictures";
+    String log = "row" + row + ".log";
+    List<List<byte[]>> coded =
+        encode(Ffmpeg.ffmpeg().logTo(log), output -> X264Report.askedOf(output, pictures));
+    Files.deleteIfExists(second.folder().resolve(pictures));
+    double[][] psnrsDb =
+        psnrsDb(new X264Report(Files.readString(second.folder().resolve(log), ISO_8859_1)));
     List<List<CodedTile>> tiles = new ArrayList<>();
     for (int i = 0; i < renditions.size(); i++) {
-      String log = Files.readString(second.folder().resolve(name(i) + ".log"));
-      double[] psnrsDb = Distortion.psnrsDb(log, columns().size(), frames, line -> line / frames);
       List<byte[]> level = coded.get(i);
+      double[] ofLevel = psnrsDb[i];
       tiles.add(
           IntStream.range(0, COLUMNS)
               .map(column -> Math.max(0, columns().indexOf(column)))
-              .mapToObj(clip -> new CodedTile(ByteBuffer.wrap(level.get(clip)), psnrsDb[clip]))
+              .mapToObj(clip -> new CodedTile(ByteBuffer.wrap(level.get(clip)), ofLevel[clip]))
               .toList());
     }
     return tiles;
   }
 
+  /**
+   * By rendition and clip. An encoder that was given a scaled picture has never seen the source.
+   */
+  private double[][] psnrsDb(X264Report report) throws IOException {
+    int frames = second.frameRate();
+    double[][] psnrsDb = new double[renditions.size()][];
+    List<Integer> unreported = new ArrayList<>();
+    for (int i = 0; i < renditions.size(); i++) {
+      Optional<double[]> errors = report.errors(i, Files.size(second.folder().resolve(name(i))));
+      if (errors.isPresent() && renditions.get(i).width() == second.width()) {
+        psnrsDb[i] = Distortion.psnrsDb(errors.get(), columns().size(), frames, it -> it / frames);
+      } else {
+        unreported.add(i);
+      }
+    }
+    if (!unreported.isEmpty()) {
+      decodeAndCompare(unreported);
+    }
+    for (int i : unreported) {
+      String log = Files.readString(second.folder().resolve(name(i) + ".log"));
+      psnrsDb[i] = Distortion.psnrsDb(log, columns().size(), frames, line -> line / frames);
+    }
+    return psnrsDb;
+  }
+
+  private void decodeAndCompare(List<Integer> some) throws IOException {
+    String prepare = Distortion.prepare(second.frameRate());
+    Ffmpeg.Command command = Ffmpeg.ffmpeg().options(second.input(row));
+    StringBuilder graph = new StringBuilder(tileByTile() + "," + prepare);
+    for (int i : some) {
+      command.options(encoder.input(name(i)));
+      graph.append(
+          "[source%1$s];[%2$s]%3$s,%4$s[decoded%1$s];[source%1$s][decoded%1$s]psnr=f=%5$s.log"
+              .formatted(i, some.indexOf(i) + 1, scale(second.width()), prepare, name(i)));
+    }
+    command
+        .options(
+            "-filter_complex_threads 1 -filter_complex %s -fps_mode passthrough -f null -", graph)
+        .run(second.folder());
+  }
+
   /** The bytes of the {@link #columns} that are encoded, by rendition. */
   List<List<byte[]>> encode() throws IOException {
+    return encode(Ffmpeg.ffmpeg(), output -> output);
+  }
+
+  private List<List<byte[]>> encode(Ffmpeg.Command command, UnaryOperator<String> outputs)
+      throws IOException {
     int frames = second.frameRate();
     StringBuilder graph = new StringBuilder(tileByTile());
     graph
@@ -63,14 +104,13 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
       graph.append("[copy" + i + "]");
       scales.append(";[copy" + i + "]" + scale(renditions.get(i).width()) + "[out" + i + "]");
     }
-    Ffmpeg.Command command =
-        Ffmpeg.ffmpeg()
-            .options(second.input(row))
-            .options("-filter_complex_threads 1 -filter_complex %s%s", graph, scales);
+    command
+        .options(second.input(row))
+        .options("-filter_complex_threads 1 -filter_complex %s%s", graph, scales);
     for (int i = 0; i < renditions.size(); i++) {
       command
           .options("-map [out%d]", i)
-          .options(encoder.tileOutput(renditions.get(i), frames, name(i)));
+          .options(outputs.apply(encoder.tileOutput(renditions.get(i), frames, name(i))));
     }
     command.run(second.folder());
     List<List<byte[]>> tiles = new ArrayList<>();

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
@@ -70,9 +69,9 @@ public record VideoEncoding(
   /** Makes the segments from one until another, or until the video ends. */
   public Made run(int from, int until, Consumer<String> damage) throws IOException {
     int own = Math.min(until, seconds()) - from;
-    // Decoded seconds are as large again with their base picture and tiles, at the most.
+    // A decoded second's base picture and tiles are as large again, and so are x264's pictures.
     long workBytes =
-        2L
+        3L
             * video.picture().eyes()
             * RawSecond.stripBytes(width())
             * ROWS
@@ -91,14 +90,13 @@ public record VideoEncoding(
                           SoundTrack.encode(video, source, mix, maxSeconds, ladder.rates(), work)))
           .forEach(encodingSound::add);
     }
-    double[] trialBytes = trialBytes();
-    List<Rendition> sharp =
-        IntStream.rangeClosed(1, TOP_LEVEL)
-            .mapToObj(level -> ladder.choose(level, trialBytes, encoder.maxCrf()))
-            .toList();
+    TrialSizes sizes = trialSizes();
+    List<Rendition> sharp = ladder.choose(sizes, encoder.maxCrf());
     double segmentBytes =
         Grid.sphereBytes(BASE_LEVEL)
-            + sharp.stream().mapToDouble(level -> ladder.expectedBytes(level, trialBytes)).sum();
+            + sharp.stream()
+                .mapToDouble(level -> sizes.sphereBytes(level.width(), level.crf()))
+                .sum();
     draft.requireRoom(own, (long) (segmentBytes * DISK_MARGIN), workBytes);
     List<SoundTrack> sound = new ArrayList<>();
     for (Future<SoundTrack> track : encodingSound) {
@@ -143,9 +141,8 @@ public record VideoEncoding(
     return new Made(segments, firstPixels.toString(), nextPixels);
   }
 
-  /** What a mean second of the samples costs in each of the ladder's trials. */
-  private double[] trialBytes() throws IOException {
-    Queue<long[]> samples = new ConcurrentLinkedQueue<>();
+  private TrialSizes trialSizes() throws IOException {
+    Queue<long[][]> samples = new ConcurrentLinkedQueue<>();
     for (int second : LadderCalibration.samples(seconds())) {
       pool.add(() -> tryOut(second).ifPresent(samples::add));
     }
@@ -155,13 +152,10 @@ public record VideoEncoding(
       samples.add(
           tryOut(0).orElseThrow(() -> new BadInputException("none of its frames can be decoded")));
     }
-    return IntStream.range(0, ladder.trials().size())
-        .mapToDouble(
-            trial -> samples.stream().mapToLong(bytes -> bytes[trial]).average().orElseThrow())
-        .toArray();
+    return new TrialSizes(ladder.trials(), List.copyOf(samples));
   }
 
-  private Optional<long[]> tryOut(int fromSecond) throws IOException {
+  private Optional<long[][]> tryOut(int fromSecond) throws IOException {
     Optional<RawSecond> sample = SourceDecoder.sample(video, width(), work, fromSecond);
     if (sample.isEmpty()) {
       return Optional.empty();
@@ -172,11 +166,14 @@ public record VideoEncoding(
         IntStream.range(0, ROWS)
             .mapToObj(row -> pool.job(new RowEncoder(encoder, second, row, trials)::encode))
             .toList();
-    long[] bytes = new long[trials.size()];
+    long[][] bytes = new long[trials.size()][Grid.COLUMNS];
     for (Future<List<List<byte[]>>> row : rows) {
       List<List<byte[]>> tiles = EncodingPool.result(row);
-      Arrays.setAll(
-          bytes, i -> bytes[i] + tiles.get(i).stream().mapToLong(tile -> tile.length).sum());
+      for (int trial = 0; trial < trials.size(); trial++) {
+        for (int column = 0; column < tiles.get(trial).size(); column++) {
+          bytes[trial][column] += tiles.get(trial).get(column).length;
+        }
+      }
     }
     second.delete();
     return Optional.of(bytes);

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +62,13 @@ public final class Ffmpeg implements AutoCloseable {
   public static final class Command {
     private final List<String> words = new ArrayList<>();
 
+    private final Map<String, String> environment = new HashMap<>();
+
     private Command(String program) {
       words.addAll(OrdinaryPriority.LAUNCHER);
       add(program, "-v", "error");
+      // SVT-AV1 ignores -v, and would say more than errors.
+      environment.put("SVT_LOG", "1");
     }
 
     /** Adds options that are separated by spaces, so they may hold no user's text. */
@@ -87,12 +93,16 @@ public final class Ffmpeg implements AutoCloseable {
           .add("-i", "file:" + file.toAbsolutePath());
     }
 
+    /** Has it write all that it could say to a work file. */
+    public Command logTo(String file) {
+      environment.put("FFREPORT", "level=48:file=" + file);
+      return this;
+    }
+
     /** Work files are named relative to {@code folder}, so that no path needs escaping. */
     public Ffmpeg start(Path folder) throws IOException {
       ProcessBuilder process = new ProcessBuilder(words).directory(folder.toFile());
-      process
-          .environment()
-          .put("SVT_LOG", "1"); // SVT-AV1 ignores -v, and would say more than errors.
+      process.environment().putAll(environment);
       return new Ffmpeg(process.start());
     }
 

@@ -3,6 +3,7 @@ package com.lumendome.packager.encode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.ffmpeg.TestFilms;
 import com.lumendome.packager.source.EyeLayout;
 import com.lumendome.packager.source.FilmLayout;
@@ -32,7 +33,8 @@ class SvtAv1Test {
         SourceVideo.probe(
             film, new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false));
     Rendition coarsest =
-        LadderCalibration.forSource(768, 2, SphereCover.WHOLE, FilmRates.USUAL, false)
+        LadderCalibration.forSource(
+                768, 2, SphereCover.WHOLE, VideoCodec.AV1, FilmRates.USUAL, false)
             .trials()
             .getLast();
     RawSecond second = SourceDecoder.sample(video, 768, folder, 1).orElseThrow();

@@ -5,6 +5,7 @@ import static com.lumendome.packager.ffmpeg.TestFilms.SOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
@@ -291,7 +292,12 @@ class OrdinaryFilesTest {
     assertThat(video.seconds()).isEqualTo(2);
     assertThat(
             LadderCalibration.forSource(
-                    video.picture().detail(), 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+                    video.picture().detail(),
+                    1,
+                    SphereCover.WHOLE,
+                    VideoCodec.H264,
+                    FilmRates.USUAL,
+                    false)
                 .widths())
         .containsOnly(WIDTH);
 

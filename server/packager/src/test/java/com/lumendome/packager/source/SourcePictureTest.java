@@ -3,6 +3,7 @@ package com.lumendome.packager.source;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.container.SphereTags;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
@@ -84,13 +85,23 @@ class SourcePictureTest {
   @Test
   void theLevelsKeepTheDetailUpTo8K() {
     assertThat(
-            LadderCalibration.forSource(4096, 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+            LadderCalibration.forSource(
+                    4096, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false)
                 .widths())
         .containsExactly(1920, 4224, 4224, 4224, 4224, 4224);
     assertThat(
-            LadderCalibration.forSource(11_000, 1, SphereCover.WHOLE, FilmRates.USUAL, false)
+            LadderCalibration.forSource(
+                    11_000, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false)
                 .widths())
-        .containsExactly(1920, 3840, 3840, 7680, 7680, 7680);
+        .containsExactly(1920, 7680, 7680, 7680, 7680, 7680);
+    for (VideoCodec codec : VideoCodec.values()) {
+      boolean earlier = codec == VideoCodec.H264;
+      assertThat(
+              LadderCalibration.forSource(
+                      11_000, 1, SphereCover.WHOLE, codec, FilmRates.EARLIER, earlier)
+                  .widths())
+          .containsExactly(1920, 3840, 3840, 7680, 7680, 7680);
+    }
   }
 
   private static String projection(String name) {
