@@ -67,7 +67,7 @@ public final class UploadRoute {
   /** For a superseded player, whose connections are closed. Each site gets one more turn. */
   public void lastRound(long nowUs) {
     last = true;
-    sites.apply(nowUs).distinct().limit(MOST_DIALS).forEach(untried::add);
+    tryBothEndsOf(sites.apply(nowUs));
     tick(null, List.of(), nowUs);
   }
 
@@ -154,12 +154,7 @@ public final class UploadRoute {
       if (nowUs >= dialFromUs) {
         dialFromUs = nowUs + restUs;
         restUs *= 2;
-        sites
-            .apply(nowUs)
-            .filter(address -> !isOpenTo(address, open))
-            .distinct()
-            .limit(MOST_DIALS)
-            .forEach(untried::add);
+        tryBothEndsOf(sites.apply(nowUs).filter(address -> !isOpenTo(address, open)));
       }
     }
     site = untried.poll();
@@ -170,6 +165,15 @@ public final class UploadRoute {
     leaveAtUs = Long.MAX_VALUE;
     deferred = false;
     uploader.resendAll();
+  }
+
+  /** The nearest sites save soonest, but may share what keeps the playing one from the stores. */
+  private void tryBothEndsOf(Stream<String> nearestFirst) {
+    ArrayDeque<String> left = new ArrayDeque<>();
+    nearestFirst.distinct().forEach(left::add);
+    for (int dial = 0; dial < MOST_DIALS && !left.isEmpty(); dial++) {
+      untried.add(dial % 2 == 0 ? left.removeFirst() : left.removeLast());
+    }
   }
 
   private static boolean isOpenTo(String address, List<SiteConnection> open) {

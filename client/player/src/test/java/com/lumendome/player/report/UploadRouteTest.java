@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.media.Digest;
 import com.lumendome.player.PlayerRig;
 import com.lumendome.player.PlayerRig.Socket;
+import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Receipt;
@@ -41,6 +42,18 @@ class UploadRouteTest {
 
     assertAllSavedAtHome();
     assertThat(rig.standbys).hasSize(2).allMatch(it -> it.open);
+  }
+
+  @Test
+  void orTheFarthestIfManyNearOnesCannot() {
+    home.say(
+        new SiteMessage.Neighbors(
+            Stream.of("a", "b", "c", "d", "e", "f").map(it -> new Neighbor(it, 9)).toList()));
+    home.say(new SiteMessage.Refuges(List.of(new Neighbor("far", 9))));
+
+    watch(socket -> socket.address.equals("far") ? Outcome.SAVED : Outcome.RETRY);
+
+    assertAllSavedAtHome();
   }
 
   @Test

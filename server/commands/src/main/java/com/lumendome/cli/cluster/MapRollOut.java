@@ -124,6 +124,9 @@ final class MapRollOut implements AutoCloseable {
         among(
             survey.idsWhere(map -> !map.digest().equals(next.mapDigest())), MapChanges::regrouped),
         "the map would put running machines into a site of another id; keep the site's id, or drain and stop them first");
+    refuseIfAny(
+        StarvedMachines.among(survey.statuses(), running(), next),
+        "the map would leave machines too little of the link for their viewers' base layers; add fewer machines at a time, wait for a quiet hour, or drain them first");
     if (!ids(MapChanges::resharing).isEmpty()) {
       refuseIfAny(
           mayRun.stream().filter(id -> running().member(id).role().servesShows()).toList(),

@@ -1,0 +1,29 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.edge.site.link.MachineShare;
+import com.lumendome.host.Json;
+import com.lumendome.node.NodeStatus;
+import java.util.List;
+import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
+
+/** Finds the machines whose viewers would stall on their next share of the link. */
+final class StarvedMachines {
+  /** As far as a machine lets base layers fill its link when it admits. */
+  private static final double MOST_FOR_BASE_LAYERS = 0.9;
+
+  private StarvedMachines() {}
+
+  static List<String> among(Stream<NodeStatus> running, ClusterFile now, ClusterFile next) {
+    return running.filter(it -> starves(it, now, next)).map(NodeStatus::id).toList();
+  }
+
+  private static boolean starves(NodeStatus node, ClusterFile now, ClusterFile next) {
+    double kept = MachineShare.of(next, node.id()).rate() / MachineShare.of(now, node.id()).rate();
+    JsonNode site = Json.MAPPER.valueToTree(node.detail());
+    return kept < 1
+        && site.path("base_rate").asDouble(0)
+            > MOST_FOR_BASE_LAYERS * kept * site.path("link_rate").asDouble(0);
+  }
+}
