@@ -10,7 +10,7 @@ import com.lumendome.edge.site.Shards;
  * @param messageUs reading a viewer's socket, which as a rule holds one message
  * @param burstUs writing one burst, besides its bytes
  * @param byteUs encrypting and sending one byte
- * @param viewerTickUs one viewer's part in one clearing
+ * @param viewerTickUs one viewer's part in the clearings of a long tick
  * @param compileUs what the compiler of an edge with one core has left to do when the first viewer
  *     comes. With more cores it has done more in its rehearsals
  */

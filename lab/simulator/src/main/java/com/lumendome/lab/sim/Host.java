@@ -186,7 +186,8 @@ public final class Host implements Peers {
     run(
         () -> {
           ticked.tick(clockUs());
-          long nextUs = dueUs + (Math.max(0, clockUs() - dueUs) / TICK_US + 1) * TICK_US;
+          long everyUs = program.tickUs();
+          long nextUs = dueUs + (Math.max(0, clockUs() - dueUs) / everyUs + 1) * everyUs;
           later(trueUs(nextUs), () -> tick(ticked, nextUs));
         });
   }

@@ -1,11 +1,17 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.machine.PeerMachine;
 
 /** What a simulated machine runs, and its disk, which outlives each start. */
 interface Program {
   PeerMachine start(Host host);
+
+  /** How often the running program is ticked. */
+  default long tickUs() {
+    return LinkBudget.TICK_US;
+  }
 
   /** The power is cut. */
   default void killed(Host host) {}

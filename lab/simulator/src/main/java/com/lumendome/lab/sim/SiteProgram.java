@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
@@ -186,6 +187,11 @@ public final class SiteProgram implements Program, SiteLog {
     return assembly.machine(cache.beside(driver(site, cpu, host)));
   }
 
+  @Override
+  public long tickUs() {
+    return site().tickUs();
+  }
+
   /** It starts on the map of that moment, and follows the later ones. */
   private void followShare(Site started, Host host) {
     started.share(
@@ -254,7 +260,8 @@ public final class SiteProgram implements Program, SiteLog {
           driven.writesBehind(cores.serving.behindUs());
           driven.coresInUse(cores.servingCores(), cores.cores);
           driven.wireBehind(plan.backlogUs(host.lane().nowUs()));
-          cores.site.run(cores.costs.viewerTickUs() * driven.viewers(), () -> {});
+          double ticks = (double) tickUs() / LinkBudget.TICK_US;
+          cores.site.run(cores.costs.viewerTickUs() * driven.viewers() * ticks, () -> {});
           driven.tick(nowUs);
           plan.resize(driven.writePace());
           portRule = driven.portRule();

@@ -32,7 +32,6 @@ import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkStatus;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.viewings.SiteInsight;
@@ -183,7 +182,7 @@ public final class EdgeServer {
           priority.follow(driver.site().hasCpuOnlyForBase());
         });
     node.start();
-    node.loop().start(assembly.machine(driver), LinkBudget.TICK_US);
+    node.loop().start(assembly.machine(driver), driver.site().tickUs());
     share.start();
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(

@@ -40,7 +40,7 @@ final class Shard {
     dueBase.clear();
     midTile.clear();
     filler.startTick();
-    shared.counts().startTick();
+    shared.counts().startTick(shared.budget().length().us());
     shared.agenda().open(nowUs);
     for (Session session : visited()) {
       if (session.stream() == null) {

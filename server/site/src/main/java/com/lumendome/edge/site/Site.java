@@ -1,7 +1,6 @@
 package com.lumendome.edge.site;
 
-import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
-
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
@@ -66,11 +65,11 @@ public final class Site implements PeerMachine {
   /** Writes may go this much faster than the network's rate, for headers and urgent base layer. */
   private static final double NETWORK_PACE = 1.25;
 
-  /** A drain asks at least this many more viewers to leave in each tick: 400 a second. */
-  private static final int LEAST_DRAIN_STEP = 10;
+  /** A drain asks at least this many more viewers to leave each second. */
+  private static final int LEAST_DRAINED_A_SECOND = 400;
 
-  /** A larger site asks as many as empty it in so many ticks. */
-  private static final int DRAIN_TICKS = 400;
+  /** A larger site asks as many as empty it in this time. */
+  private static final int DRAIN_S = 10;
 
   /** Refusals must leave even while a machine has no share. */
   private static final double PACE_WITHOUT_SHARE = 1e6;
@@ -112,9 +111,9 @@ public final class Site implements PeerMachine {
   private final Capacity capacity;
   private final NetworkRate network;
   private final OwnCondition condition;
-  private final CpuGovernor cpu = new CpuGovernor();
+  private final CpuGovernor cpu;
   private final DrainGrace grace = new DrainGrace();
-  private final SiteMeter meter = new SiteMeter();
+  private final SiteMeter meter;
   private MachineShare share;
   private boolean draining;
   private boolean cutOff;
@@ -135,8 +134,11 @@ public final class Site implements PeerMachine {
     this.ports = ports;
     clearedAtUs = nowUs;
     share = new MachineShare(config.wireBytesPerSecond(), config.capacity(), 1);
-    budget = new LinkBudget(config.wireBytesPerSecond());
-    capacity = new Capacity(budget.bytesPerSecond(), cpu);
+    TickLength tick = new TickLength(config.capacity());
+    budget = new LinkBudget(config.wireBytesPerSecond(), tick);
+    meter = new SiteMeter(tick);
+    cpu = new CpuGovernor(tick);
+    capacity = new Capacity(budget.bytesPerSecond(), cpu, tick);
     network = new NetworkRate(nowUs);
     seats = new SeatKeeper(config.id(), config.incarnation(), config.seats(), ports.peers(), nowUs);
     int withReserve = (int) (config.capacity() * (1 + SiteSpec.FAILOVER_RESERVE));
@@ -202,7 +204,7 @@ public final class Site implements PeerMachine {
             budget.addSlice(),
             allocator,
             seats,
-            new Agenda(),
+            new Agenda(budget.length.us()),
             new SessionCounts(),
             new BaseDemand());
     return new Shard(shared, base, new Dispatch(siteLists, traces, paces));
@@ -221,7 +223,7 @@ public final class Site implements PeerMachine {
   /** The same, for a connection that has been read while it waited for the site's thread. */
   public Session open(
       ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence, long nowUs) {
-    ViewerPath path = new ViewerPath(config.usualShow(), nowUs);
+    ViewerPath path = new ViewerPath(config.usualShow(), budget.length, nowUs);
     Session session = new Session(viewer, show, hello, link, shards.of(viewer).shared, path, nowUs);
     session.uploadThrough(fence);
     paces.greet(session);
@@ -505,7 +507,11 @@ public final class Site implements PeerMachine {
     bookedUs = backlogUs;
   }
 
-  /** Call it, or its two halves, every {@link LinkBudget#TICK_US}, with a fresh clock reading. */
+  public long tickUs() {
+    return budget.length.us();
+  }
+
+  /** Call it, or its two halves, every {@link #tickUs}, with a fresh clock reading. */
   @Override
   public void tick(long nowUs) {
     firstTickUs = Math.min(firstTickUs, nowUs);
@@ -564,7 +570,8 @@ public final class Site implements PeerMachine {
   }
 
   private int drainStep() {
-    return Math.max(LEAST_DRAIN_STEP, share.places() / DRAIN_TICKS);
+    long aSecond = Math.max(LEAST_DRAINED_A_SECOND, share.places() / DRAIN_S);
+    return (int) (aSecond * budget.length.us() / 1_000_000);
   }
 
   /** The other half: what can wait until the bursts are on their way. */
@@ -586,11 +593,13 @@ public final class Site implements PeerMachine {
       line.tellSiblings();
     }
     standbys.vouchFor(watch.vouchedFor(), nowUs);
-    grace.tick(draining && watch.roomForDisplaced(), roster.size() * TICK_US / drainStep(), nowUs);
+    long drainTakesUs = roster.size() * budget.length.us() / drainStep();
+    grace.tick(draining && watch.roomForDisplaced(), drainTakesUs, nowUs);
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(seats.firstGroupAnswers(nowUs), network.carriedBytesPerSecond(), nowUs);
     line.tick(nowUs);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
+    budget.length.saveCpu(paces.savesCpu());
     standbys.tick(nowUs);
     steering.tick(nowUs);
   }

@@ -152,7 +152,7 @@ final class Rehearsal {
                   anyPort, () -> tls, THREADS, inbox, office, limits, new ViewerMeters(meters));
           loop) {
         shards.runOn(port.servingThreads());
-        loop.start(driver, LinkBudget.TICK_US);
+        loop.start(driver, driver.site().tickUs());
         // It dials its own socket, and sends nothing secret.
         SslContext clientTls =
             SslContextBuilder.forClient()

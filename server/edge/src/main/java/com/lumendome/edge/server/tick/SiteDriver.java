@@ -79,7 +79,7 @@ public final class SiteDriver implements PeerMachine {
   @Override
   public void tick(long startUs) {
     figures.startTick(site.viewers() > 0, startUs);
-    outbox.naps.ticked(startUs);
+    outbox.naps.ticked(startUs, site.tickUs());
     site.writesBehind(outbox.behindUs(startUs));
     site.coresInUse(serving.inUse(startUs), cores);
     site.wireBehind(outbox.bookedUs(startUs));

@@ -31,8 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class SiteRecordWriter implements SiteLog, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SiteRecordWriter.class);
 
-  /** A minute of ticks. */
-  private static final int MAX_QUEUED_TICKS = 2_400;
+  /** A minute of short ticks. */
+  private static final int MAX_QUEUED_TICKS = 4_800;
 
   /** The record says that two readings in a {@code clock} line are no farther apart. */
   private static final long TIE_US = 100;

@@ -25,14 +25,16 @@ public final class BatchedReads implements SelectStrategyFactory {
   private final Set<Thread> threads = new CopyOnWriteArraySet<>();
   private final ThreadLocal<Long> endByUs = ThreadLocal.withInitial(() -> Long.MAX_VALUE);
   private volatile long tickedAtUs = nowUs();
+  private volatile long tickUs = LinkBudget.TICK_US;
 
-  public void ticked(long nowUs) {
+  public void ticked(long nowUs, long lengthUs) {
+    tickUs = lengthUs;
     tickedAtUs = nowUs;
   }
 
   /** The next time at which a tick is near, if ticks go on at their rate. */
   long nextAlertUs(long nowUs) {
-    return nowUs + Math.floorMod(tickedAtUs - ALERT_US - nowUs, LinkBudget.TICK_US);
+    return nowUs + Math.floorMod(tickedAtUs - ALERT_US - nowUs, tickUs);
   }
 
   /** Netty's timers do not end a nap, so a thread that sets one must say so. */
@@ -55,7 +57,7 @@ public final class BatchedReads implements SelectStrategyFactory {
     if (hasTasks) {
       return readySockets.get();
     }
-    long napUs = Math.min(tickedAtUs + LinkBudget.TICK_US - ALERT_US, endByUs.get()) - nowUs();
+    long napUs = Math.min(tickedAtUs + tickUs - ALERT_US, endByUs.get()) - nowUs();
     if (napUs <= 0) {
       return SelectStrategy.SELECT;
     }

@@ -41,7 +41,7 @@ public final class BurstBuilder {
 
   /** Sets how often the viewer hears something, at least. */
   public void beatEvery(int ms) {
-    maxQuietUs = ms * 1_000L - LinkBudget.TICK_US / 2;
+    maxQuietUs = ms * 1_000L - budget.length().us() / 2;
   }
 
   /** Brings the path up to date, and books what TCP has resent on it. */
@@ -155,7 +155,7 @@ public final class BurstBuilder {
 
   /** Whether the next burst would be a bare sign of life, so that media can ride in it for free. */
   public boolean idle(long nowUs) {
-    return !prompt && media.isEmpty() && nowUs - sentAtUs >= maxQuietUs - LinkBudget.TICK_US;
+    return !prompt && media.isEmpty() && nowUs - sentAtUs >= maxQuietUs - budget.length().us();
   }
 
   public boolean granted() {

@@ -45,6 +45,10 @@ public final class LinkSlice {
     return tick.nowUs();
   }
 
+  public TickLength length() {
+    return tick.length;
+  }
+
   public long fromUs() {
     return tick.fromUs();
   }
@@ -67,7 +71,7 @@ public final class LinkSlice {
   }
 
   boolean exceedsATick(int bytes) {
-    return bytes > tick.bytesPerSecond() * LinkBudget.TICK_US / 1e6;
+    return bytes > tick.bytesPerSecond() * tick.length.us() / 1e6;
   }
 
   boolean mayGrant(int bytes) {

@@ -4,16 +4,22 @@ import com.lumendome.media.Grid;
 
 /** Measures how the link is used over the last second. */
 public final class SiteMeter {
-  private static final int TICKS = (int) (Grid.SEGMENT_US / LinkBudget.TICK_US);
-
-  private final long[] baseBytes = new long[TICKS];
-  private final long[] grantedBytes = new long[TICKS];
-  private final long[] lengthsUs = new long[TICKS];
-  private final long[] linkBytes = new long[TICKS];
+  private final long[] baseBytes;
+  private final long[] grantedBytes;
+  private final long[] lengthsUs;
+  private final long[] linkBytes;
   private int slot;
 
+  public SiteMeter(TickLength length) {
+    int ticks = (int) (Grid.SEGMENT_US / length.us());
+    baseBytes = new long[ticks];
+    grantedBytes = new long[ticks];
+    lengthsUs = new long[ticks];
+    linkBytes = new long[ticks];
+  }
+
   public void record(LinkBudget tick) {
-    slot = (slot + 1) % TICKS;
+    slot = (slot + 1) % lengthsUs.length;
     baseBytes[slot] = tick.baseBytes();
     grantedBytes[slot] = tick.grantedBytes();
     lengthsUs[slot] = tick.untilUs() - tick.fromUs();
@@ -35,7 +41,7 @@ public final class SiteMeter {
   private double rate(long[] bytes) {
     long total = 0;
     long totalUs = 1;
-    for (int i = 0; i < TICKS; i++) {
+    for (int i = 0; i < lengthsUs.length; i++) {
       total += bytes[i];
       totalUs += lengthsUs[i];
     }

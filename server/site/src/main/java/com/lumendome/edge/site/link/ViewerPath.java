@@ -34,12 +34,6 @@ public final class ViewerPath {
    */
   private static final double MOST_UNPACED_S = 2;
 
-  /**
-   * An answer waits behind the viewer's queue, and two ticks of it keep a link busy. A longer one
-   * is for slow links, whose pieces would be too small.
-   */
-  private static final long FAST_QUEUE_US = 45_000;
-
   // How fast the estimates follow what is seen.
   private static final double CARRIED_FALL_US = 200_000;
   private static final double CARRIED_RISE_US = 300_000;
@@ -88,6 +82,7 @@ public final class ViewerPath {
 
   final NetworkRate.Flow flow = new NetworkRate.Flow();
 
+  private final TickLength tick;
   private final double slowestBytesPerSecond;
   private final SendTimes sendTimes = new SendTimes();
   private final ReportWindow reports;
@@ -116,7 +111,8 @@ public final class ViewerPath {
   private double bestPace;
   private long probeFromUs = Long.MIN_VALUE;
 
-  public ViewerPath(Bitrates usualShow, long nowUs) {
+  public ViewerPath(Bitrates usualShow, TickLength tick, long nowUs) {
+    this.tick = tick;
     slowestBytesPerSecond =
         Math.max(LEAST_BYTES_PER_SECOND, SLOWEST_IN_BASE_LAYERS * usualShow.baseBytes());
     bytesPerSecond = slowestBytesPerSecond;
@@ -224,7 +220,8 @@ public final class ViewerPath {
     double bytes = bytesPerSecond * queueUs / 1e6 - queuedBytes;
     if (tcp != null && !paced()) {
       // Unpaced, all of this tick's burst queues at the viewer's link, behind what is left there.
-      double queue = Math.max(shownBytesPerSecond * FAST_QUEUE_US, slowestBytesPerSecond * queueUs);
+      // An answer waits behind it, so only slow links, whose pieces would be too small, get longer.
+      double queue = Math.max(shownBytesPerSecond * tick.queueUs(), slowestBytesPerSecond * queueUs);
       double onTheWay = shownBytesPerSecond * tcp.leastRoundTripUs() / 1e6;
       double queued =
           Math.max(
@@ -233,6 +230,13 @@ public final class ViewerPath {
       bytes = Math.min(bytes, MOST_UNPACED_S * slowestBytesPerSecond - queuedBytes);
     }
     return stalled ? 0 : (long) bytes;
+  }
+
+  /** A queue of as many bytes as this one has on the slowest link, or a short one if that is more. */
+  public long shortened(long queueUs) {
+    return tick.hasShortBursts()
+        ? Math.max(tick.queueUs(), (long) (queueUs * slowestBytesPerSecond / bytesPerSecond))
+        : queueUs;
   }
 
   /** A further limit on sharp tiles, where TCP does not see the way. */
@@ -270,7 +274,7 @@ public final class ViewerPath {
     if (tcp == null) {
       return Long.MAX_VALUE;
     }
-    double rounds = Math.max(1, (double) LinkBudget.TICK_US / tcp.roundTripUs());
+    double rounds = Math.max(1, (double) tick.burstUs() / tcp.roundTripUs());
     return (long) (windows * rounds * tcp.windowBytes()) - (sentBytes - deliveredBytes);
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.load;
 
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.LinkBudget;
 
 /**
@@ -16,7 +17,7 @@ public final class Capacity {
     NETWORK
   }
 
-  /** What is booked on the wire beyond its lead is made up for over two ticks. */
+  /** What is booked on the wire beyond its lead is made up for over two long ticks. */
   private static final double WIRE_CATCH_UP_US = 2.0 * LinkBudget.TICK_US;
 
   /** A figure above this share of the link is the link's, give or take a passing delay. */
@@ -26,6 +27,7 @@ public final class Capacity {
   private static final double MOST_DEBT_S = 0.05;
 
   private final CpuGovernor cpu;
+  private final TickLength tick;
   private double linkBytesPerSecond;
 
   private double networkShare = 1;
@@ -34,7 +36,8 @@ public final class Capacity {
   private double networkBytes;
   private long sentBytes;
 
-  public Capacity(double linkBytesPerSecond, CpuGovernor cpu) {
+  public Capacity(double linkBytesPerSecond, CpuGovernor cpu, TickLength tick) {
+    this.tick = tick;
     this.cpu = cpu;
     this.linkBytesPerSecond = linkBytesPerSecond;
   }
@@ -57,14 +60,14 @@ public final class Capacity {
     networkShare = Math.min(1, networkBytesPerSecond / linkBytesPerSecond);
     networkBytes =
         networkShare < 1
-            ? Math.min(0, networkBytes) + networkBytesPerSecond * LinkBudget.TICK_US / 1e6
+            ? Math.min(0, networkBytes) + networkBytesPerSecond * tick.us() / 1e6
             : linkBytesPerSecond;
     wireShare = Math.clamp(1 - overbookedUs / WIRE_CATCH_UP_US, 0.5, 1);
   }
 
   /** The part of the link that has been booked since the last {@link #tick}. */
   public double sentShare() {
-    return sentBytes * 1e6 / LinkBudget.TICK_US / linkBytesPerSecond;
+    return sentBytes * 1e6 / tick.us() / linkBytesPerSecond;
   }
 
   /** The figure, in message bytes a second. */

@@ -1,6 +1,6 @@
 package com.lumendome.edge.site.load;
 
-import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TickLength;
 
 /**
  * Decides what a site's CPU can carry, from how late its work is: the writers' queue, the time that
@@ -22,16 +22,16 @@ public final class CpuGovernor {
   private static final double CATCH_UP_US = 150_000;
 
   /** With an empty queue, the figure then rises from nothing to the whole link in 0.9 s. */
-  private static final double MEMORY_TICKS = 10;
+  private static final double SHARE_MEMORY_US = 250_000;
 
   /**
    * A site that sent less than this part of its figure, as while its cache is cold, has not caused
    * a queue by selling too much. It takes one for a pause, until it has lasted {@link
-   * #PAUSE_TICKS}.
+   * #PAUSE_US}.
    */
   private static final double WELL_USED = 0.25;
 
-  private static final int PAUSE_TICKS = 14;
+  private static final long PAUSE_US = 350_000;
 
   /** Lost time is remembered for about this long. */
   private static final double AWAKE_MEMORY_US = 1_500_000;
@@ -66,6 +66,8 @@ public final class CpuGovernor {
   /** In a rush, handshakes are owed this share of the cores, beside one for the JVM's own work. */
   private static final double CALLERS_CORE_SHARE = 0.25;
 
+  private final TickLength tick;
+
   /** The share of the time that ticks have covered. */
   private double awakeShare = 1;
 
@@ -76,7 +78,7 @@ public final class CpuGovernor {
   private double writableShare = 1;
   private double tickShare = 1;
   private double usedShare;
-  private int lateTicks;
+  private long lateForUs;
   private long shortTicks;
   private long writesLateUs;
   private double usualLateUs;
@@ -86,6 +88,10 @@ public final class CpuGovernor {
   private long firstWaitAtUs;
   private long lastWaitAtUs = Long.MIN_VALUE / 2;
   private boolean rush;
+
+  public CpuGovernor(TickLength tick) {
+    this.tick = tick;
+  }
 
   /**
    * The figure can fall only while there are viewers. Time that an empty site loses, as to its own
@@ -135,7 +141,7 @@ public final class CpuGovernor {
     limitSales(Math.max(writesLateUs, callersLateUs), sentShare);
     fullUs = failover ? FULL_IN_FAILOVER_US : FULL_US;
     // The site's own thread can be the one that is short, and the writers then have little to do.
-    long viewersLateUs = writesLateUs + Math.max(0, sinceUs - LinkBudget.TICK_US);
+    long viewersLateUs = writesLateUs + Math.max(0, sinceUs - tick.us());
     double weight = Math.min(MOST_FULL_WEIGHT, sinceUs / FULL_MEMORY_US);
     usualLateUs += (Math.min(viewersLateUs, 2 * fullUs) - usualLateUs) * weight;
   }
@@ -181,12 +187,13 @@ public final class CpuGovernor {
 
   private void limitSales(long lateUs, double sentShare) {
     double share = Math.max(0, writableShare + (TARGET_LATE_US - lateUs) / CATCH_UP_US);
-    lateTicks = lateUs > TARGET_LATE_US ? lateTicks + 1 : 0;
-    if (lateTicks == 0) {
-      usedShare += (sentShare - usedShare) / MEMORY_TICKS;
+    double memoryTicks = SHARE_MEMORY_US / tick.us();
+    lateForUs = lateUs > TARGET_LATE_US ? lateForUs + tick.us() : 0;
+    if (lateForUs == 0) {
+      usedShare += (sentShare - usedShare) / memoryTicks;
     }
-    if (lateTicks == 0 || lateTicks > PAUSE_TICKS || usedShare > WELL_USED * writableShare) {
-      writableShare = Math.min(1, writableShare + (share - writableShare) / MEMORY_TICKS);
+    if (lateForUs == 0 || lateForUs > PAUSE_US || usedShare > WELL_USED * writableShare) {
+      writableShare = Math.min(1, writableShare + (share - writableShare) / memoryTicks);
     }
     tickShare = Math.min(1, share);
     shortTicks += share < 1 ? 1 : 0;

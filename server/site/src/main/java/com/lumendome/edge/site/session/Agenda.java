@@ -1,7 +1,5 @@
 package com.lumendome.edge.site.session;
 
-import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
-
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,17 +10,24 @@ import java.util.stream.Stream;
  */
 public final class Agenda {
   /** Longer than the gap between two beats. A later deadline costs one needless visit. */
-  private static final int SLOTS = 32;
+  private static final long WHEEL_US = 800_000;
 
   private static final long NEVER = Long.MAX_VALUE;
 
-  private final List<List<Entry>> wheel =
-      Stream.<List<Entry>>generate(ArrayList::new).limit(SLOTS).toList();
+  private final long tickUs;
+  private final int slots;
+  private final List<List<Entry>> wheel;
   private final List<Entry> prompted = new ArrayList<>();
   private final List<Session> visited = new ArrayList<>();
   private long tick;
   private long tickAtUs;
   private boolean open;
+
+  public Agenda(long tickUs) {
+    this.tickUs = tickUs;
+    slots = (int) (WHEEL_US / tickUs);
+    wheel = Stream.<List<Entry>>generate(ArrayList::new).limit(slots).toList();
+  }
 
   /** One session's place on the agenda. */
   final class Entry {
@@ -43,11 +48,11 @@ public final class Agenda {
 
     /** A tick visits it at this time or just after, and the next one if that time has passed. */
     void visitBy(long atUs) {
-      long waitUs = Math.clamp(atUs, tickAtUs + 1, tickAtUs + (SLOTS - 1) * TICK_US) - tickAtUs;
-      long due = tick + Math.ceilDiv(waitUs, TICK_US);
+      long waitUs = Math.clamp(atUs, tickAtUs + 1, tickAtUs + (slots - 1) * tickUs) - tickAtUs;
+      long due = tick + Math.ceilDiv(waitUs, tickUs);
       if (due < dueTick) {
         dueTick = due;
-        wheel.get((int) (due % SLOTS)).add(this);
+        wheel.get((int) (due % slots)).add(this);
       }
     }
 
@@ -65,13 +70,13 @@ public final class Agenda {
   /** Starts a tick, and visits the sessions that are due, in it or in any that a pause skipped. */
   public void open(long nowUs) {
     long last = tick;
-    tick += Math.clamp((nowUs - tickAtUs + TICK_US / 2) / TICK_US, 1, SLOTS);
+    tick += Math.clamp((nowUs - tickAtUs + tickUs / 2) / tickUs, 1, slots);
     tickAtUs = nowUs;
     open = true;
     prompted.forEach(Entry::visit);
     prompted.clear();
     for (long due = last + 1; due <= tick; due++) {
-      List<Entry> slot = wheel.get((int) (due % SLOTS));
+      List<Entry> slot = wheel.get((int) (due % slots));
       for (int i = 0; i < slot.size(); i++) {
         // An entry is left behind in its slot when its session is visited sooner.
         if (slot.get(i).dueTick == due) {

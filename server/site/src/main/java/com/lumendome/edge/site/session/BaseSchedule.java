@@ -140,8 +140,8 @@ public final class BaseSchedule {
         stream.base.send(2 * BEHIND_QUEUE_US, Long.MAX_VALUE);
       }
     } else {
-      stream.base.send(
-          stream.baseSlackUs() < BEHIND_US ? BEHIND_QUEUE_US : DUE_QUEUE_US, mostBytes);
+      long usualUs = stream.session.path.shortened(DUE_QUEUE_US);
+      stream.base.send(stream.baseSlackUs() < BEHIND_US ? BEHIND_QUEUE_US : usualUs, mostBytes);
     }
   }
 

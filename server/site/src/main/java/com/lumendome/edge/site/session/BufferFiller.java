@@ -8,9 +8,6 @@ import java.util.List;
 
 /** Sends one shard's base layer that is not due yet, to the emptiest buffers first. */
 public final class BufferFiller {
-  /** Under two ticks, so that the next tick has room to start a sharp tile on a slow link. */
-  private static final long READ_AHEAD_QUEUE_US = 45_000;
-
   private final LinkSlice budget;
   private final BaseDemand demand;
 
@@ -58,10 +55,10 @@ public final class BufferFiller {
     return budget.left() > 0 && budget.baseBytes() < untilBaseBytes;
   }
 
-  private static void readAhead(MediaSession stream) {
+  private void readAhead(MediaSession stream) {
     stream.session.visit();
     if (stream.mayReadAhead()) {
-      stream.base.send(READ_AHEAD_QUEUE_US, Long.MAX_VALUE);
+      stream.base.send(budget.length().queueUs(), Long.MAX_VALUE);
     }
   }
 }

@@ -43,6 +43,11 @@ public final class Paces {
     cutOff = !reachesRegistrars;
   }
 
+  /** Whether the site has been short of CPU in the last seconds. */
+  public boolean savesCpu() {
+    return !pace.equals(Pace.USUAL);
+  }
+
   /** By this the client knows that the site can hedge. */
   public void greet(Session session) {
     if (session.hedges) {

@@ -8,23 +8,23 @@ public final class SessionCounts {
    * A clearing values the bid of each viewer that it seats, which takes about 0.1 ms where nobody
    * else watches those segments. All the seats of a dead site come free at one moment.
    */
-  private static final int MOST_SEATED_A_TICK = 100;
+  private static final long SEATING_GAP_US = 250;
 
   private int seated;
-  private int seatedInTick;
+  private long seatsLeft;
   private int cutOff;
   private long baseMisses;
 
-  public void startTick() {
-    seatedInTick = 0;
+  public void startTick(long tickUs) {
+    seatsLeft = tickUs / SEATING_GAP_US;
   }
 
   boolean tickSeatsMore() {
-    return seatedInTick < MOST_SEATED_A_TICK;
+    return seatsLeft > 0;
   }
 
   void move(Standing from, Standing to) {
-    seatedInTick += to == Standing.SEATED ? 1 : 0;
+    seatsLeft -= to == Standing.SEATED ? 1 : 0;
     seated += (to == Standing.SEATED ? 1 : 0) - (from == Standing.SEATED ? 1 : 0);
     cutOff += (to == Standing.CUT_OFF ? 1 : 0) - (from == Standing.CUT_OFF ? 1 : 0);
   }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class LinkBudgetTest {
   @Test
   void aShardCannotSpendWhatAPausedOneHolds() {
-    LinkBudget budget = new LinkBudget(1e6);
+    LinkBudget budget = new LinkBudget(1e6, new TickLength(10));
     LinkSlice running = budget.addSlice();
     LinkSlice paused = budget.addSlice();
     budget.open(0, 0);
@@ -28,7 +28,7 @@ class LinkBudgetTest {
 
   @Test
   void aSiteWhoseTicksAreOftenLateLosesNoneOfItsLink() {
-    LinkBudget budget = new LinkBudget(1e9);
+    LinkBudget budget = new LinkBudget(1e9, new TickLength(10));
     SplittableRandom random = new SplittableRandom(1);
     for (int tick = 0; tick < 400; tick++) {
       long lateUs = random.nextLong(10_000);
@@ -46,7 +46,7 @@ class LinkBudgetTest {
   void theWholeLinkIsBookedAgainSoonAfterAnyTwoLateCalls() {
     for (long firstLateUs = 0; firstLateUs < TICK_US; firstLateUs += 500) {
       for (long secondLateUs = 0; secondLateUs < TICK_US; secondLateUs += 500) {
-        LinkBudget budget = new LinkBudget(1e9);
+        LinkBudget budget = new LinkBudget(1e9, new TickLength(10));
         budget.open(0, 0);
         budget.open(0, TICK_US + firstLateUs);
         budget.open(0, 2 * TICK_US + secondLateUs);

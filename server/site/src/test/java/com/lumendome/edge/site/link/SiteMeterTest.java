@@ -8,8 +8,8 @@ import org.junit.jupiter.api.Test;
 class SiteMeterTest {
   @Test
   void aSliceThatShrinksIsAveragedOverTheSameSecondAsWhatIsBooked() {
-    LinkBudget budget = new LinkBudget(4e6);
-    SiteMeter meter = new SiteMeter();
+    LinkBudget budget = new LinkBudget(4e6, new TickLength(10));
+    SiteMeter meter = new SiteMeter(budget.length);
     for (long nowUs = 0; nowUs < 2_000_000; nowUs += LinkBudget.TICK_US) {
       budget.open(0, nowUs);
       budget.fill(nowUs < 1_500_000 ? 3e6 : 1e6);

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ViewerPathTest {
   private static final long ROUND_TRIP_US = 40_000;
 
-  private ViewerPath path = new ViewerPath(Bitrates.FULL_SIZE, 0);
+  private ViewerPath path = new ViewerPath(Bitrates.FULL_SIZE, new TickLength(10), 0);
   private long nowUs;
   private long pendingBytes;
   private long resentBytes;
@@ -117,7 +117,7 @@ class ViewerPathTest {
   @ValueSource(ints = {450_000, 6_000_000})
   void behindAProxyALinkIsKeptBusyAndItsQueueShort(int linkBytesPerSecond) {
     TcpState proxy = new TcpState(0, 0, 0, 100, 100, false, 1e5, 8_000, 0);
-    path = new ViewerPath(Bitrates.FULL_SIZE, nowUs);
+    path = new ViewerPath(Bitrates.FULL_SIZE, new TickLength(10), nowUs);
     long sent = 0;
     long received = 0;
     for (int tick = 0; tick < 1_200; tick++) {
@@ -164,7 +164,7 @@ class ViewerPathTest {
 
   @Test
   void anUnpacedPathIsGivenWhatTcpHasSeenItCarryWhateverThePlayerReports() {
-    path = new ViewerPath(Bitrates.FULL_SIZE, nowUs);
+    path = new ViewerPath(Bitrates.FULL_SIZE, new TickLength(10), nowUs);
     path.report(new LinkReport(250_000_000, 40, 0), nowUs);
     pace = Double.POSITIVE_INFINITY;
     deliveryRate = 2e6;
@@ -213,7 +213,7 @@ class ViewerPathTest {
 
   @Test
   void noClaimMakesOneTickHoldMoreThanAGigabitLinkCarries() {
-    ViewerPath unseen = new ViewerPath(Bitrates.FULL_SIZE, 0);
+    ViewerPath unseen = new ViewerPath(Bitrates.FULL_SIZE, new TickLength(10), 0);
     unseen.report(new LinkReport(Integer.MAX_VALUE, 1, 0), 0);
 
     assertThat(unseen.roomBytes(LinkBudget.TICK_US)).isEqualTo(3_125_000);

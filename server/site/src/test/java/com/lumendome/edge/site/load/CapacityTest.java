@@ -3,6 +3,7 @@ package com.lumendome.edge.site.load;
 import static java.lang.Double.POSITIVE_INFINITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.load.Capacity.Limit;
 import org.junit.jupiter.api.Test;
@@ -10,8 +11,9 @@ import org.junit.jupiter.api.Test;
 class CapacityTest {
   private static final double LINK = 1e6;
 
-  private final CpuGovernor cpu = new CpuGovernor();
-  private final Capacity capacity = new Capacity(LINK, cpu);
+  private final TickLength tick = new TickLength(10);
+  private final CpuGovernor cpu = new CpuGovernor(tick);
+  private final Capacity capacity = new Capacity(LINK, cpu, tick);
   private double demandShare = 1;
 
   @Test
