@@ -13,18 +13,22 @@ import java.util.Optional;
  *
  * @param cacheMb {@code cache_memory_mb}, or as much of it as fits
  * @param indexMb the part of the cache that is on the heap
- * @param slackMb the part of the heap that is used only while many indexes are, as on demand. They
- *     and their fetches die old, and without it the collector would never rest
+ * @param heapMb the most that the heap may grow to
  */
-public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
+public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   /** Overrides {@link #availableMb}, for a node that shares its machine. */
   public static final String SHARE_PROPERTY = "lumen.memoryMb";
 
-  /** What an edge without viewers keeps its heap within. It is three times what is then live. */
-  private static final int IDLE_HEAP_MB = 128;
+  /** A viewer makes this much garbage in about a second. A larger part makes a join's pauses long. */
+  private static final int VIEWERS_A_YOUNG_MB = 16;
 
-  /** So generous that the heap has all its room long before a crowd has finished joining. */
-  private static final int HEAP_MB_A_CONNECTION = 2;
+  private static final int LEAST_YOUNG_MB = 32;
+
+  /** Twice the 30 kB that a viewer keeps alive. */
+  private static final int VIEWERS_AN_OLD_MB = 16;
+
+  /** Twice what an edge keeps alive besides viewers and indexes. */
+  private static final int OWN_OLD_MB = 96;
 
   /** The heap beyond the indexes, at least. */
   private static final int LEAST_SESSIONS_MB = 512;
@@ -32,11 +36,11 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
   /** Most of it is room for their garbage. */
   private static final int VIEWERS_A_MB = 5;
 
-  /** Of the indexes' share, if the machine has it to spare. */
+  /**
+   * Of the indexes' share, if the machine has it to spare. On demand, indexes and their fetches die
+   * old, and without this room the collector would never rest.
+   */
   private static final int MOST_SLACK_TIMES = 2;
-
-  /** Of the indexes in use. All is there by the time that a full site has joined. */
-  private static final int SLACK_TIMES = 10;
 
   /** What the JVM itself and the sockets of a full site take. */
   private static final int OUTSIDE_MB = 512;
@@ -50,11 +54,12 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
   /** The machine's memory, or the limit of this process's control group if that is less. */
   public static long availableMb() {
     Long share = Long.getLong(SHARE_PROPERTY);
-    return share != null
-        ? share
-        : ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())
-                .getTotalMemorySize()
-            >> 20;
+    return share != null ? share : machineMb();
+  }
+
+  /** The same, whatever this node's share of it is. */
+  public static long machineMb() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
   }
 
   public static EdgeMemory within(long availableMb, ClusterFile cluster, String id) {
@@ -63,7 +68,7 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
     int indexMb = (int) (cacheMb * indexShare(cluster.bitratesAt(id)));
     int slackMb = Math.clamp(roomMb - cacheMb, 0, MOST_SLACK_TIMES * indexMb);
     int sessionsMb = (int) Math.min(sessionsMb(cluster, id), availableMb / 3);
-    return new EdgeMemory(cacheMb, indexMb, indexMb + sessionsMb + slackMb, slackMb);
+    return new EdgeMemory(cacheMb, indexMb, indexMb + sessionsMb + slackMb);
   }
 
   /** Also keeps within the limits of this JVM, which may have been started with other options. */
@@ -76,9 +81,7 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
     long tileRoomMb = Math.max(directMb - OUTSIDE_MB, directMb / 2);
     int indexMb = (int) Math.min(planned.indexMb, indexRoomMb);
     int tileMb = (int) Math.min(planned.cacheMb - planned.indexMb, tileRoomMb);
-    int slackMb = Math.clamp(heapMb - planned.heapMb + planned.slackMb, 0, planned.slackMb);
-    return new EdgeMemory(
-        indexMb + tileMb, indexMb, (int) Math.min(heapMb, Integer.MAX_VALUE), slackMb);
+    return new EdgeMemory(indexMb + tileMb, indexMb, (int) Math.min(heapMb, Integer.MAX_VALUE));
   }
 
   /** What one edge gets when these nodes share the memory, in proportion to what it would take. */
@@ -89,12 +92,15 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb, int slackMb) {
     return Math.max(availableMb - othersMb, availableMb / 2) * wantedMb(cluster, id) / allMb;
   }
 
-  /** What the collector should keep the heap within, which it may exceed if it must. */
-  public int heapTargetMb(int connections, long indexBytes) {
-    long sessionsMb = IDLE_HEAP_MB + (long) HEAP_MB_A_CONNECTION * connections;
-    long usedMb = indexBytes >> 20;
-    return (int)
-        Math.min(sessionsMb + usedMb, heapMb - Math.max(0, slackMb - SLACK_TIMES * usedMb));
+  /** The collector's young generation, at an edge for so many viewers. */
+  public int youngMb(int viewers) {
+    return Math.min(Math.max(LEAST_YOUNG_MB, viewers / VIEWERS_A_YOUNG_MB), heapMb / 4);
+  }
+
+  /** The heap that so many viewers use. It grows past this only if their indexes need it. */
+  public int usualHeapMb(int viewers) {
+    int sessionsMb = youngMb(viewers) + OWN_OLD_MB + viewers / VIEWERS_AN_OLD_MB;
+    return Math.min(heapMb, sessionsMb + indexMb);
   }
 
   public int directMb() {

@@ -10,6 +10,7 @@ import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
@@ -42,17 +43,14 @@ public final class NodeLauncher {
   private static final List<String> SERIAL = List.of("-XX:+UseSerialGC");
 
   /**
-   * Its pauses last about a tick, and it takes a tenth less CPU than Shenandoah. The buffers of
-   * fetches must be small against a region. See journal/from-origins.md and edge-pauses.md.
+   * Collectors that hardly pause take up to a tenth more CPU, and answer no sooner for it. The
+   * buffers of fetches must be small against a region. See journal/edge-heap.md and edge-pauses.md.
    */
   private static final List<String> EDGE_G1 =
       List.of(
           "-XX:+UseG1GC",
           "-XX:MaxGCPauseMillis=20",
           "-XX:G1HeapRegionSize=4m",
-          // One pause on a busy machine would shrink the young generation to one region.
-          "-XX:+UnlockExperimentalVMOptions",
-          "-XX:G1NewSizePercent=25",
           // What outlives two pauses is a session or an index. A join would copy each many times.
           "-XX:MaxTenuringThreshold=1",
           // Sessions always point to young bids, so a pause has to scan their cards anyway.
@@ -60,11 +58,9 @@ public final class NodeLauncher {
           "-XX:-G1UseConcRefinement",
           // An edge keeps its classes. Looking for dead code stopped it for up to 60 ms in a join.
           "-XX:-ClassUnloadingWithConcurrentMark",
-          // The edge grows the heap as viewers come, and the collector only if it must.
+          // The heap grows with what is alive, and not to make pauses rarer.
           "-XX:GCTimeRatio=2",
-          "-XX:MinHeapFreeRatio=20",
-          "-XX:MaxHeapFreeRatio=100",
-          "-XX:+ExplicitGCInvokesConcurrent");
+          "-XX:MaxHeapFreeRatio=100");
 
   private static final List<String> G1 = List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
 
@@ -84,17 +80,8 @@ public final class NodeLauncher {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000");
 
-  private static final List<String> GROWING_HEAP = List.of("-Xms24m");
-
-  /**
-   * A pause that copies into untouched pages lasts up to 100 ms in a virtual machine. Unlike -Xms,
-   * the percentage gives way to an operator's lower -Xmx. See journal/bugs/slow-regrants.md.
-   */
-  private static final List<String> WHOLE_HEAP =
-      List.of("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch");
-
-  /** An audience of this size takes the whole heap anyway. */
-  private static final int WHOLE_HEAP_VIEWERS = 1_000;
+  /** An audience of this size takes the usual heap anyway. */
+  private static final int TOUCHED_HEAP_VIEWERS = 1_000;
 
   /** Every branch is compiled, so the first firework undoes none. */
   private static final List<String> EVERY_BRANCH =
@@ -193,15 +180,10 @@ public final class NodeLauncher {
       ClusterFile cluster, Member member, List<Member> nodes, int cores) {
     boolean large = member.role() == Role.EDGE && !isSmallEdge(cluster, member.id());
     List<String> options = new ArrayList<>();
-    if (!Jdk.collectorIsChosen()) {
+    if (!large && !Jdk.collectorIsChosen()) {
       // In a large sale, the serial collector stops an origin for 80 ms. See
       // journal/ticket-rush.md.
-      List<String> plain = member.role() == Role.ORIGIN ? G1 : SERIAL;
-      options.addAll(large ? EDGE_G1 : plain);
-      if (large) {
-        int wanted = Math.ceilDiv(cluster.site(member.id()).viewers(), VIEWERS_A_COLLECTOR);
-        options.add("-XX:ParallelGCThreads=" + Math.clamp(wanted, 1, cores));
-      }
+      options.addAll(member.role() == Role.ORIGIN ? G1 : SERIAL);
     }
     options.addAll(
         switch (member.role()) {
@@ -225,16 +207,40 @@ public final class NodeLauncher {
       ClusterFile cluster, String id, List<Member> nodes, int cores) {
     long shareMb = EdgeMemory.shareMb(EdgeMemory.availableMb(), cluster, nodes, id);
     EdgeMemory memory = EdgeMemory.within(shareMb, cluster, id);
-    List<String> options = new ArrayList<>(isSmallEdge(cluster, id) ? SMALL : LARGE);
-    boolean fullSize =
-        !isSmallEdge(cluster, id)
-            && cluster.site(id).viewers() >= WHOLE_HEAP_VIEWERS
-            && cores >= FULL_SITE_CORES;
-    boolean alone = nodes.stream().filter(node -> node.role() == Role.EDGE).count() == 1;
-    options.addAll(fullSize && alone ? WHOLE_HEAP : GROWING_HEAP);
+    List<String> options = new ArrayList<>();
+    if (isSmallEdge(cluster, id)) {
+      options.addAll(SMALL);
+      options.add("-Xms24m");
+    } else {
+      boolean alone = nodes.stream().filter(node -> node.role() == Role.EDGE).count() == 1;
+      options.addAll(LARGE);
+      options.addAll(largeHeap(memory, cluster.site(id).viewers(), cores, alone));
+    }
     options.add("-Xmx" + memory.heapMb() + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);
+    return options;
+  }
+
+  /**
+   * A pause that copies into untouched pages lasts up to 100 ms in a virtual machine. Unlike -Xms,
+   * a percentage gives way to an operator's lower -Xmx. See journal/bugs/slow-regrants.md.
+   */
+  private static List<String> largeHeap(EdgeMemory memory, int viewers, int cores, boolean alone) {
+    List<String> options = new ArrayList<>();
+    if (!Jdk.collectorIsChosen()) {
+      int threads = Math.clamp(Math.ceilDiv(viewers, VIEWERS_A_COLLECTOR), 1, cores);
+      options.addAll(EDGE_G1);
+      options.add("-XX:ParallelGCThreads=" + threads);
+      options.add("-Xmn" + memory.youngMb(viewers) + "m");
+    }
+    boolean touched = alone && viewers >= TOUCHED_HEAP_VIEWERS && cores >= FULL_SITE_CORES;
+    int firstMb = touched ? memory.usualHeapMb(viewers) : 2 * memory.youngMb(viewers);
+    double percent = Math.min(100, 100.0 * firstMb / EdgeMemory.machineMb());
+    options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", percent));
+    if (touched) {
+      options.add("-XX:+AlwaysPreTouch");
+    }
     return options;
   }
 }

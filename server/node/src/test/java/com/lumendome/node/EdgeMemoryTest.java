@@ -17,7 +17,7 @@ class EdgeMemoryTest {
   @Test
   void theCacheIsWholeIfItFitsAndTheOperatorIsToldIfNot() {
     EdgeMemory enough = EdgeMemory.within(3_072, cluster, "s1");
-    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 896, 0));
+    assertThat(enough).isEqualTo(new EdgeMemory(2_048, 384, 896));
     assertThat(enough.shortfall(cluster, "s1")).isEmpty();
     assertThat(EdgeMemory.within(3_071, cluster, "s1").shortfall(cluster, "s1"))
         .get()
@@ -34,25 +34,39 @@ class EdgeMemoryTest {
   }
 
   @Test
-  void theHeapFollowsTheAudienceAndItsIndexes() {
+  void theUsualHeapFollowsTheAudienceAndLeavesRoomToGrow() {
     EdgeMemory memory = EdgeMemory.within(4_096, cluster, "s1");
+    assertThat(memory.youngMb(3)).isEqualTo(32);
+    assertThat(memory.youngMb(2_000)).isEqualTo(125);
+    assertThat(memory.usualHeapMb(2_000) - memory.indexMb()).isEqualTo(346);
+    assertThat(memory.heapMb()).isEqualTo(1_664);
 
-    assertThat(memory.heapTargetMb(3, 4 << 20)).isEqualTo(138);
-    assertThat(memory.heapTargetMb(200, 66 << 20)).isEqualTo(594);
-    assertThat(memory.heapTargetMb(2_000, 0)).isEqualTo(896);
-    assertThat(memory.heapTargetMb(2_000, 77 << 20)).isEqualTo(memory.heapMb()).isEqualTo(1_664);
+    EdgeMemory tight = EdgeMemory.within(512, cluster, "s1");
+    assertThat(tight.usualHeapMb(2_000)).isEqualTo(tight.heapMb());
+    assertThat(tight.youngMb(2_000)).isEqualTo(tight.heapMb() / 4);
   }
 
   @Test
-  void aFullSizeEdgeWithAMachineOfItsOwnTouchesItsWholeHeapBeforeViewersCome() {
+  void aFullSizeEdgeWithAMachineOfItsOwnTouchesItsUsualHeapBeforeViewersCome() {
     Path file = Path.of("cluster.yaml");
+    List<String> alone = NodeLauncher.commandOn(4, cluster, file, "s1");
+    assertThat(alone).contains("-XX:+AlwaysPreTouch").noneMatch(it -> it.startsWith("-Xms"));
+    assertThat(firstHeapMb(alone)).isEqualTo(730);
 
-    assertThat(NodeLauncher.commandOn(4, cluster, file, "s1"))
-        .contains("-XX:InitialRAMPercentage=100", "-XX:+AlwaysPreTouch")
-        .noneMatch(option -> option.startsWith("-Xms"));
-    assertThat(NodeLauncher.commandOn(3, cluster, file, "s1")).contains("-Xms24m");
-    assertThat(NodeLauncher.commandAmong(cluster.members(), cluster, file, "s1"))
-        .contains("-Xms24m");
+    for (List<String> growing :
+        List.of(
+            NodeLauncher.commandOn(3, cluster, file, "s1"),
+            NodeLauncher.commandAmong(cluster.members(), cluster, file, "s1"))) {
+      assertThat(growing).doesNotContain("-XX:+AlwaysPreTouch");
+      assertThat(firstHeapMb(growing)).isEqualTo(250);
+    }
+  }
+
+  private static long firstHeapMb(List<String> command) {
+    String option = "-XX:InitialRAMPercentage=";
+    String given = command.stream().filter(it -> it.startsWith(option)).findAny().orElseThrow();
+    return Math.round(
+        Double.parseDouble(given.substring(option.length())) / 100 * EdgeMemory.machineMb());
   }
 
   @Test

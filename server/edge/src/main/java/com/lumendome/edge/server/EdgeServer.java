@@ -4,7 +4,6 @@ import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.ClusterFile;
-import com.lumendome.config.EdgeMemory;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteMachines;
 import com.lumendome.control.ControlLog;
@@ -119,10 +118,6 @@ public final class EdgeServer {
             config,
             new SiteAssembly.Parts(driver.site(), cache, door.gossip(), meters.connections::get),
             plan.surroundings());
-    EdgeMemory memory = EdgeMemory.ofThisProcess(node.cluster(), node.id());
-    node.own(
-        new HeapTarget(
-            () -> memory.heapTargetMb(meters.connections.get(), cache.mostIndexBytes())));
     NodeAccess access = NodeAccess.install(node);
     share =
         new ShareFollower(
