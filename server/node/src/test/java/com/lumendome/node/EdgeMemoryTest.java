@@ -7,6 +7,7 @@ import com.lumendome.config.EdgeMemory;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.LocalCluster;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

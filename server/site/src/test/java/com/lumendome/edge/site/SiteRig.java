@@ -2,7 +2,6 @@ package com.lumendome.edge.site;
 
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.SiteLog.Granted;
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
@@ -63,6 +62,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   static final double WIRE_BYTES_PER_SECOND = 50e6 / 8;
   static final double BASE_RATE = BaseRates.nominal(Bitrates.FULL_SIZE);
   static final int SEGMENTS = 600;
+  private static final long BID_EVERY_US = 250_000;
 
   private static final SegmentIndex INDEX =
       new SegmentIndex(
@@ -304,11 +304,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   }
 
   public void run(int ms) {
-    for (int tick = 0; tick < ms * 1_000L / LinkBudget.TICK_US; tick++) {
-      if (nowUs / LinkBudget.TICK_US % 10 == 0) {
+    for (int tick = 0; tick < ms * 1_000L / site.tickUs(); tick++) {
+      if (nowUs % BID_EVERY_US < site.tickUs()) {
         viewers.stream().filter(viewer -> viewer.bidding).forEach(viewer -> viewer.bid(false));
       }
-      nowUs += LinkBudget.TICK_US;
+      nowUs += site.tickUs();
       site.tick(nowUs);
       otherSites.values().forEach(keeper -> keeper.tick(nowUs));
       registrar.tick(nowUs);
