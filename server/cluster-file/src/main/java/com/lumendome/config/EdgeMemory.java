@@ -19,7 +19,9 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   /** Overrides {@link #availableMb}, for a node that shares its machine. */
   public static final String SHARE_PROPERTY = "lumen.memoryMb";
 
-  /** A viewer makes this much garbage in about a second. A larger part makes a join's pauses long. */
+  /**
+   * A viewer makes this much garbage in about a second. A larger part makes a join's pauses long.
+   */
   private static final int VIEWERS_A_YOUNG_MB = 16;
 
   private static final int LEAST_YOUNG_MB = 32;
@@ -59,7 +61,8 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
 
   /** The same, whatever this node's share of it is. */
   public static long machineMb() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+        >> 20;
   }
 
   public static EdgeMemory within(long availableMb, ClusterFile cluster, String id) {

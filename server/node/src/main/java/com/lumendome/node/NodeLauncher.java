@@ -58,6 +58,8 @@ public final class NodeLauncher {
           "-XX:-G1UseConcRefinement",
           // An edge keeps its classes. Looking for dead code stopped it for up to 60 ms in a join.
           "-XX:-ClassUnloadingWithConcurrentMark",
+          // So each time that its classes outgrew their space, it collected the whole heap at once.
+          "-XX:MetaspaceSize=256m",
           // The heap grows with what is alive, and not to make pauses rarer.
           "-XX:GCTimeRatio=2",
           "-XX:MaxHeapFreeRatio=100");
@@ -235,7 +237,7 @@ public final class NodeLauncher {
       options.add("-Xmn" + memory.youngMb(viewers) + "m");
     }
     boolean touched = alone && viewers >= TOUCHED_HEAP_VIEWERS && cores >= FULL_SITE_CORES;
-    int firstMb = touched ? memory.usualHeapMb(viewers) : 2 * memory.youngMb(viewers);
+    int firstMb = memory.usualHeapMb(viewers) - (touched ? 0 : memory.indexMb());
     double percent = Math.min(100, 100.0 * firstMb / EdgeMemory.machineMb());
     options.add(String.format(Locale.ROOT, "-XX:InitialRAMPercentage=%.4f", percent));
     if (touched) {

@@ -59,7 +59,7 @@ class EdgeMemoryTest {
             NodeLauncher.commandOn(3, cluster, file, "s1"),
             NodeLauncher.commandAmong(cluster.members(), cluster, file, "s1"))) {
       assertThat(growing).doesNotContain("-XX:+AlwaysPreTouch");
-      assertThat(firstHeapMb(growing)).isEqualTo(250);
+      assertThat(firstHeapMb(growing)).isEqualTo(346);
     }
   }
 

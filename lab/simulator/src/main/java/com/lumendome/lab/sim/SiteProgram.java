@@ -1,6 +1,5 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.OwnerRank;
@@ -12,6 +11,7 @@ import com.lumendome.edge.site.Shards;
 import com.lumendome.edge.site.Site;
 import com.lumendome.edge.site.SiteConfig;
 import com.lumendome.edge.site.SiteLog;
+import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.WirePlan;
 import com.lumendome.edge.site.load.PortRule;

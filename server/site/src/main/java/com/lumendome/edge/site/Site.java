@@ -1,6 +1,5 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
@@ -8,6 +7,7 @@ import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.NetworkRate;
 import com.lumendome.edge.site.link.SiteMeter;
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;
 import com.lumendome.edge.site.load.Capacity;

@@ -35,7 +35,9 @@ public final class TickLength {
     return burstUs < LinkBudget.TICK_US;
   }
 
-  /** Under two bursts: it keeps a viewer's link busy, and leaves the next tick room to add to it. */
+  /**
+   * Under two bursts: it keeps a viewer's link busy, and leaves the next tick room to add to it.
+   */
   public long queueUs() {
     return burstUs * 9 / 5;
   }

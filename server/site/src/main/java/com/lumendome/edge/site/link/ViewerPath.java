@@ -221,7 +221,8 @@ public final class ViewerPath {
     if (tcp != null && !paced()) {
       // Unpaced, all of this tick's burst queues at the viewer's link, behind what is left there.
       // An answer waits behind it, so only slow links, whose pieces would be too small, get longer.
-      double queue = Math.max(shownBytesPerSecond * tick.queueUs(), slowestBytesPerSecond * queueUs);
+      double queue =
+          Math.max(shownBytesPerSecond * tick.queueUs(), slowestBytesPerSecond * queueUs);
       double onTheWay = shownBytesPerSecond * tcp.leastRoundTripUs() / 1e6;
       double queued =
           Math.max(
@@ -232,7 +233,9 @@ public final class ViewerPath {
     return stalled ? 0 : (long) bytes;
   }
 
-  /** A queue of as many bytes as this one has on the slowest link, or a short one if that is more. */
+  /**
+   * A queue of as many bytes as this one has on the slowest link, or a short one if that is more.
+   */
   public long shortened(long queueUs) {
     return tick.hasShortBursts()
         ? Math.max(tick.queueUs(), (long) (queueUs * slowestBytesPerSecond / bytesPerSecond))

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.load;
 
-import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TickLength;
 
 /**
  * What a site can send at present: the least of its link, what the network carries, what its CPU

@@ -26,8 +26,7 @@ public final class CpuGovernor {
 
   /**
    * A site that sent less than this part of its figure, as while its cache is cold, has not caused
-   * a queue by selling too much. It takes one for a pause, until it has lasted {@link
-   * #PAUSE_US}.
+   * a queue by selling too much. It takes one for a pause, until it has lasted {@link #PAUSE_US}.
    */
   private static final double WELL_USED = 0.25;
 

@@ -3,8 +3,8 @@ package com.lumendome.edge.site.load;
 import static java.lang.Double.POSITIVE_INFINITY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.load.Capacity.Limit;
 import org.junit.jupiter.api.Test;
 
