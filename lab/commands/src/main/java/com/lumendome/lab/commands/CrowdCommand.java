@@ -73,6 +73,9 @@ final class CrowdCommand implements Callable<Integer> {
   @Option(names = "--packet-network", hidden = true)
   boolean packetNetwork;
 
+  @Option(names = "--bids", hidden = true)
+  @Nullable Path bids;
+
   @Mixin PolicyOptions policies;
 
   @Spec CommandSpec spec;
@@ -95,6 +98,9 @@ final class CrowdCommand implements Callable<Integer> {
     crowd.follow(cluster);
     if (packetNetwork) {
       crowd.usePacketNetwork();
+    }
+    if (bids != null) {
+      crowd.replay(bids);
     }
     CrowdRehearsal.play(scenario, nodes, CrowdRehearsal.siteFor(homes), chosen, own, loops, out);
     PrintWriter lines = spec.commandLine().getOut();

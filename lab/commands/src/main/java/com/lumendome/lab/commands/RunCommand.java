@@ -1,5 +1,10 @@
 package com.lumendome.lab.commands;
 
+import com.lumendome.lab.policy.Policy;
+import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.SimulationSettings;
+import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.NetworkMode;
@@ -44,6 +49,13 @@ final class RunCommand implements Callable<Integer> {
       description = "Nodes begin on that earlier build, and a restart brings this one.")
   @Nullable Path earlierJar;
 
+  @Option(
+      names = "--replay-bids",
+      description =
+          "The crowd sends bids from a simulation, and its players run only afterwards. It takes"
+              + " less CPU, but cannot follow a fault.")
+  boolean replayBids;
+
   @Spec CommandSpec spec;
 
   @Override
@@ -75,8 +87,19 @@ final class RunCommand implements Callable<Integer> {
       if (earlierJar != null) {
         runner.upgradeFrom(earlierJar);
       }
+      if (replayBids) {
+        runner.replayBids(this::tapeBids);
+      }
       return print(runner.run(), spec);
     }
+  }
+
+  /** On the whole link, since a viewer that stalled would bid for other times. */
+  private void tapeBids(Scenario scenario, Path file) throws IOException {
+    Policy policy = options.policies.policies().forRun(options.policy);
+    int threads = Runtime.getRuntime().availableProcessors();
+    SimulationSettings settings = new SimulationSettings(policy, Math.max(1, options.linkScale), threads);
+    new Simulation(scenario, settings, new Assets()).tapeBids(file);
   }
 
   static int print(JudgedRun outcome, CommandSpec spec) {

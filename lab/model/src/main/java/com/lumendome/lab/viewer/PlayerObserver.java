@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Watches one player from outside: what it is fed, sends, receives and displays. Connections are
  * numbered from 0, and times never go back.
  */
-interface PlayerObserver {
+public interface PlayerObserver {
   default void dialed(int connection, String site, Hello hello, long nowUs) {}
 
   default void sent(int connection, ViewerMessage message, long nowUs) {}

@@ -54,6 +54,10 @@ final class PlayerObservers implements PlayerObserver {
     this.all = all;
   }
 
+  void add(PlayerObserver witness) {
+    all.add(witness);
+  }
+
   @Override
   public void dialed(int connection, String site, Hello hello, long nowUs) {
     endAnswered();

@@ -1,5 +1,10 @@
 package com.lumendome.lab.crowd;
 
+import java.util.function.BiFunction;
+import java.nio.file.Files;
+import com.lumendome.lab.viewer.Spectator;
+import com.lumendome.lab.viewer.BidTape;
+import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
@@ -97,6 +102,7 @@ public final class Crowd {
   private final Map<Digest, KnownTiles> known = new HashMap<>();
   private final List<ViewerScript> roles = new ArrayList<>();
   private final Map<String, InetSocketAddress> sources = new HashMap<>();
+  private Map<String, BidTape> tapes = Map.of();
 
   /** Does all that is slow: reads traces, gets tickets and indexes, and loads the players' code. */
   public Crowd(Scenario written, ClusterFile cluster, Policy policy, Part part)
@@ -126,6 +132,11 @@ public final class Crowd {
   /** Looks in this file for the names of sites that are added while it plays. */
   public void follow(Path clusterFile) {
     dialer.follow(clusterFile);
+  }
+
+  /** Has the viewers send the bids in this file. Their players run only after the play. */
+  public void replay(Path bids) throws IOException {
+    tapes = BidTape.read(bids, roles.stream().map(ViewerScript::player).collect(Collectors.toSet()));
   }
 
   /** Has each viewer dial from the address by which the packet network knows it. */
@@ -248,7 +259,8 @@ public final class Crowd {
     List<ViewerRecordWriter> records = new ArrayList<>();
     List<Stage> stages = new ArrayList<>();
     List<Section> sections = new ArrayList<>();
-    List<Section.Outcome> outcomes;
+    List<Replay> replays = new ArrayList<>();
+    List<Section.Outcome> played;
     try {
       for (int i = 1; i <= threads; i++) {
         ViewerRecordWriter record =
@@ -259,13 +271,23 @@ public final class Crowd {
         records.add(record);
         stages.add(stage);
         List<ViewerScript> own = new Part(i, threads).dealtFrom(roles);
-        sections.add(new Section(loops.next(), stage, own, dialer, sources, known, clockUs));
+        BiFunction<ViewerScript, Sockets, Spectator> casting = Section.live(stage);
+        if (!tapes.isEmpty()) {
+          Path log = Files.createDirectories(runFolder.resolve("data")).resolve(part.name() + "-" + i + ".log");
+          replays.add(new Replay(stage, own, tapes, log));
+          casting = replays.getLast()::cast;
+        }
+        sections.add(new Section(loops.next(), casting, own, dialer, sources, known, clockUs));
       }
       roles.clear(); // so that a viewer's predictor and trace are freed when it leaves
-      outcomes = playAll(sections, eachSecond);
+      played = playAll(sections, eachSecond);
     } finally {
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).await();
     }
+    List<Section.Outcome> outcomes =
+        replays.isEmpty()
+            ? played
+            : IntStream.range(0, threads).parallel().mapToObj(i -> replays.get(i).judge(played.get(i))).toList();
     records.forEach(ViewerRecordWriter::close);
     Scores scores = new Scores();
     stages.forEach(stage -> scores.add(stage.scores()));
@@ -277,6 +299,7 @@ public final class Crowd {
             outcomes.stream().mapToLong(Section.Outcome::messageBytes).sum(),
             outcomes.stream().mapToLong(Section.Outcome::longestCycleUs).max().orElse(0) / 1e3,
             dialer.dialsWithoutFiles(),
+            outcomes.stream().mapToLong(Section.Outcome::rejected).sum(),
             outcomes.stream().flatMap(outcome -> outcome.failures().stream()).toList());
     facts.write(runFolder, part.name());
     return facts;

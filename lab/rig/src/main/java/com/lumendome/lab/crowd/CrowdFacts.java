@@ -19,6 +19,7 @@ import tools.jackson.core.JacksonException;
  * @param messageBytes the protocol messages within that, from all sites
  * @param longestCycleMs the longest that a thread kept its viewers waiting; a long one means that
  *     the crowd itself was short of CPU
+ * @param rejectedMedia tiles and base layers that failed a player's check, and so were not shown
  * @param failures why each player that gave up did so
  */
 public record CrowdFacts(
@@ -27,6 +28,7 @@ public record CrowdFacts(
     long messageBytes,
     double longestCycleMs,
     long dialsWithoutFiles,
+    long rejectedMedia,
     List<String> failures) {
   private static final String FOLDER = "crowds";
 

@@ -1,5 +1,7 @@
 package com.lumendome.lab.crowd;
 
+import java.util.function.BiFunction;
+import com.lumendome.lab.viewer.Spectator;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.lab.viewer.Stage;
@@ -43,7 +45,7 @@ final class Section {
   private static final ThreadLocal<long[]> LOOKED_NS = ThreadLocal.withInitial(() -> new long[2]);
 
   private final EventLoop loop;
-  private final Stage stage;
+  private final BiFunction<ViewerScript, Sockets, Spectator> casting;
   private final SiteDialer dialer;
   private final Map<String, InetSocketAddress> sources;
   private final Map<Digest, KnownTiles> known;
@@ -57,6 +59,7 @@ final class Section {
   private long[] wakeAtUs = new long[1];
 
   private int gaveUp;
+  private long rejected;
   private long messageBytes;
   private long lastCycleUs;
   private long longestCycleUs;
@@ -67,7 +70,7 @@ final class Section {
    *
    * @param failures why each player that gave up did so
    */
-  record Outcome(long messageBytes, long longestCycleUs, List<String> failures) {}
+  record Outcome(long messageBytes, long longestCycleUs, long rejected, List<String> failures) {}
 
   /**
    * Takes the roles in order of joining.
@@ -76,14 +79,14 @@ final class Section {
    */
   Section(
       EventLoop loop,
-      Stage stage,
+      BiFunction<ViewerScript, Sockets, Spectator> casting,
       List<ViewerScript> roles,
       SiteDialer dialer,
       Map<String, InetSocketAddress> sources,
       Map<Digest, KnownTiles> known,
       LongSupplier clockUs) {
     this.loop = loop;
-    this.stage = stage;
+    this.casting = casting;
     this.toJoin = new ArrayDeque<>(roles);
     this.dialer = dialer;
     this.sources = sources;
@@ -96,6 +99,15 @@ final class Section {
     Future<?> cycles =
         loop.scheduleWithFixedDelay(() -> guarded(this::cycle), 0, CYCLE_US, TimeUnit.MICROSECONDS);
     return outcome.whenComplete((_, _) -> cycles.cancel(false));
+  }
+
+  /** Viewers that have the real player. */
+  static BiFunction<ViewerScript, Sockets, Spectator> live(Stage stage) {
+    return (role, sockets) -> {
+      SimulatedViewer viewer = SimulatedViewer.withNewViewing(stage, role, sockets);
+      viewer.takeLulls();
+      return viewer;
+    };
   }
 
   static EventLoopGroup loops(int threads) {
@@ -145,7 +157,7 @@ final class Section {
     }
     watching = present.size() - gaveUp;
     if (present.isEmpty() && toJoin.isEmpty()) {
-      outcome.complete(new Outcome(messageBytes, longestCycleUs, List.copyOf(failures)));
+      outcome.complete(new Outcome(messageBytes, longestCycleUs, rejected, List.copyOf(failures)));
     }
   }
 
@@ -171,7 +183,7 @@ final class Section {
   private final class Member implements Sockets {
     private final String name;
     private final KnownTiles tiles;
-    private final SimulatedViewer viewer;
+    private final Spectator viewer;
     private final List<CrowdSocket> sockets = new ArrayList<>(2);
     private boolean reading = true;
     private boolean failed;
@@ -180,8 +192,7 @@ final class Section {
     Member(ViewerScript role) {
       name = role.player();
       tiles = Objects.requireNonNull(known.get(role.show()));
-      viewer = SimulatedViewer.withNewViewing(stage, role, this);
-      viewer.takeLulls();
+      viewer = casting.apply(role, this);
     }
 
     void moveTo(int newPlace) {
@@ -199,10 +210,11 @@ final class Section {
         gaveUp++;
         failures.add(name + ": " + failure.getMessage());
       }
-      if (wakeAtUs[place] != SimulatedViewer.NEVER) {
+      if (wakeAtUs[place] != Spectator.NEVER) {
         return true;
       }
       sockets.forEach(CrowdSocket::close);
+      rejected += viewer.rejected();
       gaveUp -= failed ? 1 : 0;
       return false;
     }

@@ -1,5 +1,6 @@
 package com.lumendome.lab.run;
 
+import java.nio.file.Files;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
 import com.lumendome.lab.run.os.SystemCalls;
@@ -58,6 +59,9 @@ final class CrowdProcess {
     command.add("--threads=" + Crowd.threadsFor(scenario, part, crowdsOnMachine, packets));
     command.add("--start-at=-");
     command.addAll(packets ? List.of("--packet-network") : List.of());
+    if (Files.exists(folder.bids())) {
+      command.add("--bids=" + folder.bids());
+    }
     homes.forEach(home -> command.add("--sites=" + home));
     process =
         rig.children()

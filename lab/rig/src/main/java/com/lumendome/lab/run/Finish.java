@@ -150,6 +150,10 @@ final class Finish {
           undialed
               + " dials failed because a crowd could open no more files; raise 'ulimit -Hn'.\n");
     }
+    long rejected = crowds.stream().mapToLong(CrowdFacts::rejectedMedia).sum();
+    if (rejected > 0) {
+      note(rejected + " tiles or base layers were not the show's, and players rejected them.\n");
+    }
     List<String> failures = crowds.stream().flatMap(crowd -> crowd.failures().stream()).toList();
     if (!failures.isEmpty()) {
       note(failures.size() + " players gave up, such as " + failures.getFirst() + "\n");

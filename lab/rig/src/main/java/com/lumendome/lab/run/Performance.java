@@ -34,7 +34,7 @@ final class Performance {
   /** Nodes take up a map within a second, and should not be reading it as viewers join. */
   private static final Duration RELOAD = Duration.ofSeconds(1);
 
-  /** Viewers leave within a second of the end, and crowds then only write their files. */
+  /** Viewers soon leave. Crowds then write their files, and may first judge a replay. */
   private static final long OVERRUN_US = 60_000_000;
 
   /**
@@ -146,8 +146,8 @@ final class Performance {
 
   private void awaitCrowds() throws IOException, InterruptedException {
     while (!crowds.stream().allMatch(CrowdProcess::finished)) {
-      if (nowUs() > scenario.durationUs() + OVERRUN_US) {
-        throw new IOException("a crowd has not finished a minute after the end of the run");
+      if (nowUs() > 2 * scenario.durationUs() + OVERRUN_US) {
+        throw new IOException("a crowd has not finished, long after the end of the run");
       }
       rig.alarm().sleep(POLL);
     }

@@ -94,6 +94,11 @@ public record RunFolder(Path root) {
     return root.resolve("data");
   }
 
+  /** It exists only if the crowds are to replay them. */
+  Path bids() {
+    return disks().resolve("taped bids");
+  }
+
   Path data(String node) {
     return disks().resolve(node);
   }

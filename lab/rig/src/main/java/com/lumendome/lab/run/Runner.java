@@ -1,5 +1,8 @@
 package com.lumendome.lab.run;
 
+import java.nio.file.Files;
+import com.lumendome.config.SteeringMode;
+import com.lumendome.media.BadInputException;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.host.files.Folders;
 import com.lumendome.lab.crowd.Crowd;
@@ -55,6 +58,13 @@ public final class Runner {
 
   private @Nullable Upgrade upgrade;
 
+  private @Nullable Taper taper;
+
+  /** Writes the bids of a scenario's viewers into a file. */
+  public interface Taper {
+    void tape(Scenario scenario, Path file) throws IOException;
+  }
+
   private interface Use {
     JudgedRun of(Rig rig) throws IOException, InterruptedException;
   }
@@ -83,6 +93,17 @@ public final class Runner {
     upgrade = new Upgrade(jar, scenario);
   }
 
+  /** Has the crowds replay bids, which takes less CPU. Refuses a run in which viewers may move. */
+  public void replayBids(Taper with) {
+    boolean steered = scenario.sites().size() > 1 && scenario.steering() != SteeringMode.OFF;
+    if (!scenario.faults().isEmpty() || scenario.backend().routed() || steered) {
+      throw new BadInputException(
+          "--replay-bids keeps each viewer at its home site, so it needs a scenario without faults"
+              + " or routing, and '--steering off' if that has several sites");
+    }
+    taper = with;
+  }
+
   public JudgedRun run() throws IOException, InterruptedException {
     return withCluster(true, rig -> finish(rig, play(rig)));
   }
@@ -106,6 +127,11 @@ public final class Runner {
         ShowCache shows = ShowCache.ofUser();
         ExitHook _ = new ExitHook(this::cleanUp)) {
       warnOfFiles();
+      if (taper != null) {
+        listener.step("Simulating the viewers' bids");
+        Files.createDirectories(folder.disks());
+        taper.tape(scenario.leavingInTurn(), folder.bids());
+      }
       List<Path> shelves = new ArrayList<>(List.of(folder.shows()));
       if (scenario.backend().bucketServers() == 0) {
         scenario.backend().origins().forEach(origin -> shelves.add(folder.data(origin)));

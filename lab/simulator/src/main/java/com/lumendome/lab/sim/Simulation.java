@@ -1,5 +1,8 @@
 package com.lumendome.lab.sim;
 
+import java.util.Optional;
+import com.lumendome.lab.viewer.BidTape;
+import com.lumendome.media.BadInputException;
 import com.lumendome.check.Checker;
 import com.lumendome.check.Verdict;
 import com.lumendome.lab.report.Report;
@@ -43,6 +46,7 @@ public final class Simulation {
   private final Scenario scenario;
   private final SimulationSettings settings;
   private final Assets assets;
+  private final Map<String, BidTape> tapes = new HashMap<>();
   private IntConsumer progress = _ -> {};
   private Function<Scenario.Viewer, FrameListener> frameListeners = _ -> FrameListener.NONE;
 
@@ -99,6 +103,17 @@ public final class Simulation {
     Played played = play(world, invite(world, Collections.nCopies(lanes(), null)));
     return new Measured(
         Report.of(played.facts(), played.scores(), null), played.scores().viewers());
+  }
+
+  /** Writes what each viewer sends, for a real crowd to replay. */
+  public void tapeBids(Path file) throws IOException {
+    for (Scenario.Viewer viewer : scenario.viewers()) {
+      if (tapes.put(viewer.id(), new BidTape()) != null) {
+        throw new BadInputException("the bids of two players of " + viewer.id() + " cannot be replayed");
+      }
+    }
+    measure();
+    BidTape.write(tapes, file);
   }
 
   /** {@code prepare} is given the world before anything has started. */
@@ -228,7 +243,10 @@ public final class Simulation {
           viewers.get(i),
           player == 1 ? id : id + "-player" + player,
           Cheat.NONE,
-          viewer -> viewer.showFramesTo(frames));
+          viewer -> {
+            viewer.showFramesTo(frames);
+            Optional.ofNullable(tapes.get(id)).ifPresent(viewer::record);
+          });
     }
     return audiences;
   }

@@ -34,6 +34,25 @@ class CrowdIT {
     assertThat(parts.at("/without_crowd/max").asDouble()).isGreaterThan(60);
   }
 
+  @Test
+  void replayedBidsAreJudgedLikeLiveOnes() throws Exception {
+    write("");
+    assertThat(run("--replay-bids").exitsWith(0)).contains("Every promise held.");
+
+    JsonNode report = report();
+    assertThat(report.at("/quality/mean_db").asDouble()).as("base layer is 30").isGreaterThan(35);
+    assertThat(report.at("/regrant_ms/outcomes").asInt()).isPositive();
+    for (String promise : List.of("tile_bytes", "one_site", "base_deadline", "traces")) {
+      assertThat(report.at("/promises/" + promise + "/checked").asInt()).as(promise).isPositive();
+    }
+  }
+
+  @Test
+  void aLateBaseLayerBreaksThePromiseUnderReplayedBidsToo() throws Exception {
+    write("");
+    assertThat(run("--replay-bids", "--link-scale=0.1").exitsWith(1)).contains("base_deadline: broken");
+  }
+
   private void write(String keys) throws IOException {
     Files.writeString(
         folder.resolve("scenario.yaml"),
@@ -42,7 +61,7 @@ class CrowdIT {
         seed: 1
         duration_s: 8
         byte_scale: 0.02
-        generate: {viewers: 40, show_seconds: 30, timing: spread, join_over_s: 1, history: 0}
+        generate: {viewers: 40, site_link_mbps: [200], show_seconds: 30, timing: spread, join_over_s: 1, history: 0}
         """
             + keys);
   }
