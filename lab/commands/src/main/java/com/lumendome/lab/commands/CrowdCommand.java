@@ -88,7 +88,8 @@ final class CrowdCommand implements Callable<Integer> {
     }
     Crowd.Part own = Crowd.Part.parse(part);
     int loops =
-        Objects.requireNonNullElse(threads, Crowd.threadsFor(scenario, own, 1, packetNetwork));
+        Objects.requireNonNullElse(
+            threads, Crowd.threadsFor(scenario, own, 1, packetNetwork, bids != null));
     if (loops < 1 || loops > 256) {
       throw new BadInputException("--threads is from 1 to 256, not " + loops);
     }

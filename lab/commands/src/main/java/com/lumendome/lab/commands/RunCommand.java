@@ -1,17 +1,17 @@
 package com.lumendome.lab.commands;
 
-import com.lumendome.lab.policy.Policy;
-import com.lumendome.lab.sim.Simulation;
-import com.lumendome.lab.sim.SimulationSettings;
-import com.lumendome.lab.sim.media.Assets;
-import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.run.JudgedRun;
 import com.lumendome.lab.run.NetworkMode;
 import com.lumendome.lab.run.RunPlan;
 import com.lumendome.lab.run.Runner;
 import com.lumendome.lab.run.net.OwnNamespace;
 import com.lumendome.lab.run.os.SlowClock;
+import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.lab.sim.Simulation;
+import com.lumendome.lab.sim.SimulationSettings;
+import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +98,8 @@ final class RunCommand implements Callable<Integer> {
   private void tapeBids(Scenario scenario, Path file) throws IOException {
     Policy policy = options.policies.policies().forRun(options.policy);
     int threads = Runtime.getRuntime().availableProcessors();
-    SimulationSettings settings = new SimulationSettings(policy, Math.max(1, options.linkScale), threads);
+    SimulationSettings settings =
+        new SimulationSettings(policy, Math.max(1, options.linkScale), threads);
     new Simulation(scenario, settings, new Assets()).tapeBids(file);
   }
 

@@ -63,7 +63,8 @@ public final class ArrivalLog implements Closeable {
   }
 
   static void read(Path path, Reader reader) throws IOException {
-    try (var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
+    try (var in =
+        new DataInputStream(new BufferedInputStream(Files.newInputStream(path), BUFFER_BYTES))) {
       for (long left = Files.size(path); left > 0; ) {
         ByteBuffer entry = ByteBuffer.wrap(in.readNBytes(in.readInt()));
         left -= Integer.BYTES + entry.remaining();
@@ -109,7 +110,19 @@ public final class ArrivalLog implements Closeable {
 
     @Override
     public void sent(int connection, ViewerMessage message, long nowUs) {
-      begin(Kind.SENT, nowUs).put(ViewerCodec.encode(message));
+      // No witness reads a bid's windows, which are nearly all of it.
+      ViewerMessage brief =
+          message instanceof ViewerMessage.Bid it
+              ? new ViewerMessage.Bid(
+                  it.number(),
+                  it.urgent(),
+                  it.playhead(),
+                  it.link(),
+                  it.maxLevel(),
+                  it.pose(),
+                  List.of())
+              : message;
+      begin(Kind.SENT, nowUs).put(ViewerCodec.encode(brief));
       end();
     }
 
@@ -160,7 +173,8 @@ public final class ArrivalLog implements Closeable {
       boolean whole = offset + piece.length() == total && lengthOf(parts) == total;
       out.putInt(piece.length()).put((byte) (whole ? sizes.length : 0));
       if (whole) {
-        Payload all = parts.size() == 1 ? piece : parts.getFirst().followedBy(parts.subList(1, parts.size()));
+        Payload all =
+            parts.size() == 1 ? piece : parts.getFirst().followedBy(parts.subList(1, parts.size()));
         int at = 0;
         for (int size : sizes) {
           all.slice(at, size).digest().write(out.putInt(at).putInt(size));

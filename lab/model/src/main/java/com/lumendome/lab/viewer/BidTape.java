@@ -67,7 +67,9 @@ public final class BidTape implements PlayerObserver {
         BidTape tape = entry.getValue();
         if (!tape.uneventful) {
           throw new BadInputException(
-              "the bids of " + entry.getKey() + " cannot be replayed: it stalls or moves in the simulation");
+              "the bids of "
+                  + entry.getKey()
+                  + " cannot be replayed: it stalls or moves in the simulation");
         }
         out.writeUTF(entry.getKey());
         out.writeUTF(ViewerCodec.encodeHello(tape.hello()));

@@ -5,7 +5,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Frame;
-import com.lumendome.player.Receiver;
 import com.lumendome.player.Tile;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteCodec;
@@ -22,8 +21,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a {@link TapedViewer}'s log afterwards. The real player gets each message at the time that it
- * came, and what it checks and displays is scored and recorded as in any run. What it sends goes
+ * Plays a {@link TapedViewer}'s log afterwards. The real player gets each message at the time that
+ * it came, and what it checks and displays is scored and recorded as in any run. What it sends goes
  * nowhere: the witnesses are told what was really sent.
  */
 public final class JudgedViewer implements Sockets, Dialer.Connection {
@@ -90,13 +89,21 @@ public final class JudgedViewer implements Sockets, Dialer.Connection {
     SiteMessage head = SiteCodec.decode(body);
     if (head instanceof SiteMessage.BasePiece it) {
       base.putAll(ended);
-      return new SiteMessage.BasePiece(it.segment(), it.offset(), new Logged(base, it.offset(), length));
+      return new SiteMessage.BasePiece(
+          it.segment(), it.offset(), new Logged(base, it.offset(), length));
     }
     SiteMessage.TilePiece it = (SiteMessage.TilePiece) head;
     sharp = it.offset() == 0 ? new HashMap<>() : sharp;
     sharp.putAll(ended);
     return new SiteMessage.TilePiece(
-        it.grant(), it.segment(), it.tile(), it.level(), it.size(), it.offset(), it.proof(), new Logged(sharp, it.offset(), length));
+        it.grant(),
+        it.segment(),
+        it.tile(),
+        it.level(),
+        it.size(),
+        it.offset(),
+        it.proof(),
+        new Logged(sharp, it.offset(), length));
   }
 
   private Sockets.Receiver receiverAt(long atUs) {

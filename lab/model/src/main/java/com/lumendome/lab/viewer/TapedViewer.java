@@ -14,9 +14,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A viewer without a player, for a crowd that is short of CPU. It sends a {@link BidTape} to its home
- * site over its own link, and logs what comes back for a {@link JudgedViewer}. Only what a bid says
- * of the bytes and the base layer in hand is of this run.
+ * A viewer without a player, for a crowd that is short of CPU. It sends a {@link BidTape} to its
+ * home site over its own link, and logs what comes back for a {@link JudgedViewer}. Only what a bid
+ * says of the bytes and the base layer in hand is of this run.
  */
 public final class TapedViewer implements Spectator {
   private final ViewerScript role;
@@ -101,7 +101,8 @@ public final class TapedViewer implements Spectator {
       case SiteMessage.Welcome _ -> welcomedAtUs = arrival.atUs();
       case SiteMessage.Receipt _ -> unanswered--;
       case SiteMessage.SegmentHead head -> baseBytes = Arrays.stream(head.baseSizes()).sum();
-      case SiteMessage.BasePiece piece when piece.offset() + piece.payload().length() == baseBytes ->
+      case SiteMessage.BasePiece piece
+          when piece.offset() + piece.payload().length() == baseBytes ->
           baseFrom = piece.segment() + 1;
       default -> {}
     }

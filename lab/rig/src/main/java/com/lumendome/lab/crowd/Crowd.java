@@ -1,10 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import java.util.function.BiFunction;
-import java.nio.file.Files;
-import com.lumendome.lab.viewer.Spectator;
-import com.lumendome.lab.viewer.BidTape;
-import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.Policy;
@@ -13,6 +8,9 @@ import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.os.Tool;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.Scenario.Viewer;
+import com.lumendome.lab.viewer.BidTape;
+import com.lumendome.lab.viewer.Sockets;
+import com.lumendome.lab.viewer.Spectator;
 import com.lumendome.lab.viewer.Stage;
 import com.lumendome.lab.viewer.ViewerRecordWriter;
 import com.lumendome.lab.viewer.ViewerScript;
@@ -22,6 +20,7 @@ import com.lumendome.media.Trace;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -37,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -85,6 +85,12 @@ public final class Crowd {
    * 20,000 files.
    */
   private static final int MAX_VIEWERS = 4_000;
+
+  /** With 700, a firework makes a thread 100 ms late. See journal/cheaper-crowd.md. */
+  private static final int VIEWERS_A_THREAD = 200;
+
+  /** One that replays its bids has no player to run in a firework. */
+  private static final int TAPED_VIEWERS_A_THREAD = 600;
 
   /** Twice what one core of an origin takes to sign a ticket. */
   private static final Duration BOOKING = Duration.ofMillis(1);
@@ -136,7 +142,8 @@ public final class Crowd {
 
   /** Has the viewers send the bids in this file. Their players run only after the play. */
   public void replay(Path bids) throws IOException {
-    tapes = BidTape.read(bids, roles.stream().map(ViewerScript::player).collect(Collectors.toSet()));
+    tapes =
+        BidTape.read(bids, roles.stream().map(ViewerScript::player).collect(Collectors.toSet()));
   }
 
   /** Has each viewer dial from the address by which the packet network knows it. */
@@ -203,14 +210,16 @@ public final class Crowd {
   }
 
   /** Leaves a third of the cores to the nodes, or one if the edges have cores of their own. */
-  public static int threadsFor(Scenario scenario, Part part, int crowdsOnMachine, boolean packets) {
+  public static int threadsFor(
+      Scenario scenario, Part part, int crowdsOnMachine, boolean packets, boolean taped) {
     int all = Runtime.getRuntime().availableProcessors();
     int cores =
         scenario.sites().stream().allMatch(site -> site.cores().isPresent())
             ? Math.ceilDiv(all - 1, crowdsOnMachine)
             : all * 2 / 3 / crowdsOnMachine;
     int weight = packets ? PacketPaths.VIEWER_WEIGHT : 1;
-    return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * 200));
+    int each = taped ? TAPED_VIEWERS_A_THREAD : VIEWERS_A_THREAD;
+    return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * each));
   }
 
   /** Unless it {@code mayPause}, which shows as late tiles, the collector is concurrent. */
@@ -273,7 +282,9 @@ public final class Crowd {
         List<ViewerScript> own = new Part(i, threads).dealtFrom(roles);
         BiFunction<ViewerScript, Sockets, Spectator> casting = Section.live(stage);
         if (!tapes.isEmpty()) {
-          Path log = Files.createDirectories(runFolder.resolve("data")).resolve(part.name() + "-" + i + ".log");
+          Path log =
+              Files.createDirectories(runFolder.resolve("data"))
+                  .resolve(part.name() + "-" + i + ".log");
           replays.add(new Replay(stage, own, tapes, log));
           casting = replays.getLast()::cast;
         }
@@ -287,7 +298,10 @@ public final class Crowd {
     List<Section.Outcome> outcomes =
         replays.isEmpty()
             ? played
-            : IntStream.range(0, threads).parallel().mapToObj(i -> replays.get(i).judge(played.get(i))).toList();
+            : IntStream.range(0, threads)
+                .parallel()
+                .mapToObj(i -> replays.get(i).judge(played.get(i)))
+                .toList();
     records.forEach(ViewerRecordWriter::close);
     Scores scores = new Scores();
     stages.forEach(stage -> scores.add(stage.scores()));

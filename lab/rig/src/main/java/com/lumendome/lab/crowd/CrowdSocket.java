@@ -8,11 +8,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
 import io.netty.util.concurrent.Future;
 
 /** One viewer's WebSocket to one site. Its event loop owns it. */
 final class CrowdSocket extends ChannelInboundHandlerAdapter implements Dialer.Connection {
   private final Future<Channel> connected;
+  private Runnable opened = () -> {};
 
   CrowdSocket(Future<Channel> connected) {
     this.connected = connected;
@@ -38,6 +40,18 @@ final class CrowdSocket extends ChannelInboundHandlerAdapter implements Dialer.C
   @Override
   public boolean isUnreached() {
     return !connected.isDone();
+  }
+
+  /** Runs the task after the read that brought the answer to the upgrade. */
+  void onceOpen(Runnable task) {
+    opened = task;
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE) {
+      context.executor().execute(opened);
+    }
   }
 
   boolean isOpen() {

@@ -39,7 +39,15 @@ final class FirstDial {
       long zeroNs = System.nanoTime() - role.viewer().joinUs() * 1_000;
       LongSupplier clockUs = () -> (System.nanoTime() - zeroNs) / 1_000;
       var _ =
-          new Section(loops.next(), Section.live(stage), List.of(role), dialer, Map.of(), known, clockUs).play();
+          new Section(
+                  loops.next(),
+                  Section.live(stage),
+                  List.of(role),
+                  dialer,
+                  Map.of(),
+                  known,
+                  clockUs)
+              .play();
       listener.setSoTimeout(PATIENCE_MS);
       try (Socket socket = listener.accept()) {
         socket.setSoTimeout(PATIENCE_MS);

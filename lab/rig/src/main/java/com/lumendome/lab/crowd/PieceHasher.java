@@ -16,7 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.zip.CRC32;
+import java.util.zip.Adler32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +94,7 @@ final class PieceHasher {
   /** The sums of the tile that is arriving. */
   private static final class Sums {
     private final MessageDigest sha = Digest.sha256();
-    private final CRC32 crc = new CRC32();
+    private final Adler32 adler = new Adler32();
     private final CRC32C crcC = new CRC32C();
     private boolean hashing;
 
@@ -103,22 +103,22 @@ final class PieceHasher {
       if (hash) {
         sha.reset();
       }
-      crc.reset();
+      adler.reset();
       crcC.reset();
     }
 
     void add(ByteBuffer bytes) {
       int from = bytes.position();
-      crc.update(bytes);
+      adler.update(bytes);
       crcC.update(bytes.position(from));
       if (hashing) {
         sha.update(bytes.position(from));
       }
     }
 
-    /** The two polynomials differ, so together they miss one change in 2^63. */
+    /** The two are unrelated, so together they miss about one change in 2^60. */
     long checksum() {
-      return crc.getValue() << Integer.SIZE | crcC.getValue();
+      return adler.getValue() << Integer.SIZE | crcC.getValue();
     }
   }
 

@@ -1,9 +1,8 @@
 package com.lumendome.lab.crowd;
 
-import java.util.function.BiFunction;
-import com.lumendome.lab.viewer.Spectator;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
+import com.lumendome.lab.viewer.Spectator;
 import com.lumendome.lab.viewer.Stage;
 import com.lumendome.lab.viewer.ViewerScript;
 import com.lumendome.media.Digest;
@@ -29,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 
 /**

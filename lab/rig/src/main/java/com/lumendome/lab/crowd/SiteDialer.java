@@ -166,6 +166,8 @@ final class SiteDialer {
           tls.newHandler(
               channel.alloc(), target.host(), target.socket().getPort(), ForkJoinPool.commonPool());
       channel.pipeline().addLast(handler);
+      BulkTls bulk = new BulkTls(channel, handler, frames);
+      socket.onceOpen(() -> bulk.takeOver(channel));
     }
     WebSocketClientHandshaker handshake =
         new WebSocketClientHandshaker13(

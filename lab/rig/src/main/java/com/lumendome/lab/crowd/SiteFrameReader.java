@@ -54,7 +54,11 @@ final class SiteFrameReader extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf read) {
-    ByteBuffer in = read.nioBuffer();
+    read(context, read.nioBuffer());
+  }
+
+  /** Takes the connection's next bytes, and keeps no reference to them. */
+  void read(ChannelHandlerContext context, ByteBuffer in) {
     while (in.hasRemaining()) {
       if (piece != null) {
         ByteBuffer part = take(in, bytesToCome);

@@ -1,6 +1,5 @@
 package com.lumendome.lab.run;
 
-import java.nio.file.Files;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdLines;
 import com.lumendome.lab.run.os.SystemCalls;
@@ -10,6 +9,7 @@ import com.lumendome.node.NodeLauncher;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
+import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -56,10 +56,11 @@ final class CrowdProcess {
     RunFolder folder = rig.folder();
     List<String> command = command(plan, scenario, part, folder);
     boolean packets = rig.network().includesOwnLinks();
-    command.add("--threads=" + Crowd.threadsFor(scenario, part, crowdsOnMachine, packets));
+    boolean taped = Files.exists(folder.bids());
+    command.add("--threads=" + Crowd.threadsFor(scenario, part, crowdsOnMachine, packets, taped));
     command.add("--start-at=-");
     command.addAll(packets ? List.of("--packet-network") : List.of());
-    if (Files.exists(folder.bids())) {
+    if (taped) {
       command.add("--bids=" + folder.bids());
     }
     homes.forEach(home -> command.add("--sites=" + home));

@@ -1,9 +1,7 @@
 package com.lumendome.lab.run;
 
-import java.nio.file.Files;
-import com.lumendome.config.SteeringMode;
-import com.lumendome.media.BadInputException;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.config.SteeringMode;
 import com.lumendome.host.files.Folders;
 import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
@@ -20,9 +18,11 @@ import com.lumendome.lab.run.shows.ShowCache;
 import com.lumendome.lab.run.shows.WarmDisks;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
+import com.lumendome.media.BadInputException;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,8 +1,5 @@
 package com.lumendome.lab.sim;
 
-import java.util.Optional;
-import com.lumendome.lab.viewer.BidTape;
-import com.lumendome.media.BadInputException;
 import com.lumendome.check.Checker;
 import com.lumendome.check.Verdict;
 import com.lumendome.lab.report.Report;
@@ -14,9 +11,11 @@ import com.lumendome.lab.run.RunRecord;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.lab.sim.media.PhantomShow;
+import com.lumendome.lab.viewer.BidTape;
 import com.lumendome.lab.viewer.FrameListener;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.ViewerRecordWriter;
+import com.lumendome.media.BadInputException;
 import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -27,6 +26,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -109,7 +109,8 @@ public final class Simulation {
   public void tapeBids(Path file) throws IOException {
     for (Scenario.Viewer viewer : scenario.viewers()) {
       if (tapes.put(viewer.id(), new BidTape()) != null) {
-        throw new BadInputException("the bids of two players of " + viewer.id() + " cannot be replayed");
+        throw new BadInputException(
+            "the bids of two players of " + viewer.id() + " cannot be replayed");
       }
     }
     measure();

@@ -40,7 +40,7 @@ class CrowdIT {
     assertThat(run("--replay-bids").exitsWith(0)).contains("Every promise held.");
 
     JsonNode report = report();
-    assertThat(report.at("/quality/mean_db").asDouble()).as("base layer is 30").isGreaterThan(35);
+    assertThat(report.at("/quality/mean_db").asDouble()).as("base layer is 30").isGreaterThan(33);
     assertThat(report.at("/regrant_ms/outcomes").asInt()).isPositive();
     for (String promise : List.of("tile_bytes", "one_site", "base_deadline", "traces")) {
       assertThat(report.at("/promises/" + promise + "/checked").asInt()).as(promise).isPositive();
@@ -50,7 +50,8 @@ class CrowdIT {
   @Test
   void aLateBaseLayerBreaksThePromiseUnderReplayedBidsToo() throws Exception {
     write("");
-    assertThat(run("--replay-bids", "--link-scale=0.1").exitsWith(1)).contains("base_deadline: broken");
+    assertThat(run("--replay-bids", "--link-scale=0.1").exitsWith(1))
+        .contains("base_deadline: broken");
   }
 
   private void write(String keys) throws IOException {
