@@ -38,6 +38,18 @@ window.Worker = class extends Worker {
   }
 };
 
+/** The frames of a tile with B frames, as docs/reference/video.md lays them out. */
+function shortFrames(bytes) {
+  const frames = [];
+  for (let at = 0; at < bytes.length; ) {
+    let length = 0;
+    do length = 128 * length + (bytes[at] % 128);
+    while (bytes[at++] >= 128);
+    frames.push(Uint8Array.from([0, 0, 0, 1, ...bytes.subarray(at, (at += length))]));
+  }
+  return frames;
+}
+
 window.tilePictureCount = () => tilePictures.length;
 
 /** How many pictures of tiles the page was given, and those that differ from every clip of their tile, each decoded alone. */
@@ -50,15 +62,15 @@ window.checkTilePictures = async () => {
   const clips = new Map(sentClips.map(clip => [`${clip.segment} ${clip.part} ${clip.level}`, clip]));
   for (const { segment, part, bytes } of clips.values()) {
     const copies = [];
-    const take = async picture => {
+    const take = async (picture, number) => {
       const planes = new Uint8Array(1.5 * picture.visibleRect.width * picture.visibleRect.height);
       await copyPlanes(picture, planes);
-      own.add(`${part} ${picture.timestamp} ${hash(planes)}`);
+      own.add(`${part} ${number} ${hash(planes)}`);
       picture.close();
     };
-    const decoder = new VideoDecoder({ output: picture => copies.push(take(picture)), error: reportError });
-    decoder.configure(setup.config);
-    chunks(bytes, rate).forEach((data, frame) => decoder.decode(new EncodedVideoChunk({ type: frame ? 'delta' : 'key', timestamp: segment * rate + frame, data })));
+    const decoder = new VideoDecoder({ output: picture => copies.push(take(picture, segment * rate + copies.length)), error: reportError });
+    decoder.configure({ ...setup.config, optimizeForLatency: false }); // It puts the pictures in their order itself.
+    (setup.format.line.includes('group=') ? shortFrames(bytes) : chunks(bytes, rate)).forEach((data, frame) => decoder.decode(new EncodedVideoChunk({ type: frame ? 'delta' : 'key', timestamp: segment * rate + frame, data })));
     await decoder.flush();
     await Promise.all(copies);
     decoder.close();

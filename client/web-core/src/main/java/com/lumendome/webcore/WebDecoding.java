@@ -1,6 +1,6 @@
 package com.lumendome.webcore;
 
-import com.lumendome.media.Chunks;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.player.decode.DecodePlan;
@@ -46,7 +46,7 @@ public final class WebDecoding {
 
     List<ByteBuffer> frames() {
       if (frames.isEmpty()) {
-        frames = Chunks.split(bytes, format.frameRate());
+        frames = TileFrames.split(format, level, bytes);
       }
       return frames;
     }

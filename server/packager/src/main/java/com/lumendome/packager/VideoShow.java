@@ -126,7 +126,7 @@ public final class VideoShow implements ShowMaker {
     this.warnings = warnings;
     video = SourceVideo.probe(file, layout);
     this.encoding = encoding;
-    encoder = ClipEncoder.of(codec);
+    encoder = ClipEncoder.of(codec, encoding < ENCODING_OF_070);
     try {
       encoder.requireFit(video.ffmpegVersion(), video.frameRate());
     } catch (BadInputException e) {
@@ -331,7 +331,7 @@ public final class VideoShow implements ShowMaker {
         meanKilobytes,
         peakBaseKilobytes,
         codec,
-        video.picture().eyes());
+        video.picture().eyes()).with(VideoFormat.Feature.GROUP, encoder.group());
   }
 
   private static int kilobytes(double bytes) {

@@ -13,6 +13,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.SegmentFiles;
@@ -82,13 +83,14 @@ class VideoShowTest {
     byte[] source =
         TestFilms.luma(folder, "-i " + film, "tpad=stop=5:stop_mode=clone,trim=start_frame=10");
     SegmentIndex index = show.readIndex(1);
+    VideoFormat format = Objects.requireNonNull(manifest.video());
     for (int level = 0; level < LEVELS; level++) {
       ByteBuffer pack = ByteBuffer.wrap(Files.readAllBytes(show.pack(1, level)));
       List<ByteBuffer> frames = new ArrayList<>();
       // Backwards, since a tile must not need the one that was encoded before it.
       for (int tile = level == 0 ? 0 : TILES - 1; tile >= 0; tile--) {
         int size = level == 0 ? pack.limit() : index.size(tile, level);
-        frames.addAll(Chunks.split(pack.slice(index.offset(tile, level), size), RATE));
+        frames.addAll(TileFrames.split(format, level, pack.slice(index.offset(tile, level), size)));
       }
       byte[] decoded = decode(frames);
       assertThat(decoded).hasSameSizeAs(source);

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.FrameOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,18 +91,27 @@ public final class DecodePlan {
     return format.frameRate();
   }
 
+  /** Of a clip's frames. */
+  FrameOrder order(int level) {
+    return FrameOrder.of(format, level);
+  }
+
+  private boolean hasBFrames() {
+    return order(Grid.TOP_LEVEL).group() > 1;
+  }
+
   int framesPerSecond() {
     return framesPerSecond;
   }
 
   /** How many tiles one decoder can be in the middle of. */
   int slots() {
-    return takesTurns() ? H264Turns.SLOTS : 1;
+    return takesTurns() ? H264Turns.mostSlots(hasBFrames()) : 1;
   }
 
   /** Null for a decoder whose clips go in as they are. */
   @Nullable H264Turns newTurns(int decoder) {
-    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), format.eyes()) : null;
+    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames()) : null;
   }
 
   boolean suits(int decoder, int level) {

@@ -1,6 +1,7 @@
 package com.lumendome.player.decode;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.frames.FrameOrder;
 import com.lumendome.protocol.Hello;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -12,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the frame that each decoder gets next. A clip is one second of a tile or of the base
  * layer, and must be decoded in order, so it holds one of a decoder's slots from its first frame to
- * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. See
+ * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. A decoder gets
+ * the frames of one {@link FrameOrder group} with no others between. See
  * journal/three-decoders.md.
  *
  * @param <T> what the caller keeps of a clip
@@ -40,6 +42,9 @@ public final class DecodeSchedule<T> {
   /** The clips to decode, the worthiest first. */
   private final List<Clip> wanted = new ArrayList<>();
 
+  /** By decoder: the clip that it last had a frame of. */
+  private final Map<Integer, Clip> lastFed = new HashMap<>();
+
   private final Comparator<Clip> byWorth = Comparator.comparingDouble(clip -> -clip.worth());
 
   private float[] shares = new float[Grid.TILES];
@@ -51,18 +56,23 @@ public final class DecodeSchedule<T> {
   /**
    * One frame for a decoder.
    *
-   * @param frame counted from the clip's first
+   * @param chunk in the clip's order of decoding
+   * @param frame in its order of display
    * @param slot of the decoder; the same for all of the clip's frames from frame 0 on
    * @param late whether its time has passed, so that only later frames need it
    */
-  public record Turn<T>(T clip, int frame, int slot, boolean late) {}
+  public record Turn<T>(T clip, int chunk, int frame, int slot, boolean late) {}
 
   private final class Clip {
     final T media;
     final int segment;
     final int part;
     final int level;
+    final FrameOrder order;
+
+    /** With those that were left out. */
     int fed;
+
     @Nullable Slot slot;
 
     Clip(T media, int segment, int part, int level) {
@@ -70,15 +80,32 @@ public final class DecodeSchedule<T> {
       this.segment = segment;
       this.part = part;
       this.level = level;
+      order = plan.order(level);
     }
 
+    /** Of the earliest frame that it lacks. */
     int nextNumber() {
-      return segment * frameRate + fed;
+      return segment * frameRate + order.firstMissing(fed);
     }
 
-    /** What each of its remaining frames gains. Those whose time has passed gain nothing. */
+    boolean isAmidGroup() {
+      return fed < frameRate && !order.opensGroup(fed);
+    }
+
+    /** Goes on to the next frame, past B frames that serve only a time that has passed. */
+    void advance() {
+      do {
+        fed++;
+      } while (isAmidGroup() && segment * frameRate + order.lastServed(fed) < due);
+      if (fed == frameRate) {
+        leaveSlot();
+      }
+    }
+
+    /** What each frame that it still needs gains. Those whose time has passed gain nothing. */
     double worth() {
-      double shown = Math.min(1, ((segment + 1.0) * frameRate - due) / (frameRate - fed));
+      double toCome = (segment + 1.0) * frameRate - due;
+      double shown = toCome / (toCome + (double) Math.max(0, due - nextNumber()) / order.group());
       return part == BASE ? 2 : shares[part] * shown;
     }
 
@@ -187,7 +214,10 @@ public final class DecodeSchedule<T> {
     if (!budget.hasFrame(nowUs) && decoder > 0) {
       return null;
     }
-    Clip clip = firstWithin(URGENT_S, decoder);
+    Clip clip = lastFed.get(decoder);
+    if (clip == null || clip.slot == null || !clip.isAmidGroup()) {
+      clip = firstWithin(URGENT_S, decoder);
+    }
     if (clip == null) {
       // A decoder that takes one tile at a time needs most of a second to get through a view.
       clip = firstWithin(decoder > 0 && plan.slots() == 1 ? 1 : AHEAD_S, decoder);
@@ -195,12 +225,13 @@ public final class DecodeSchedule<T> {
     if (clip == null || clip.slot == null) {
       return null;
     }
-    Turn<T> turn = new Turn<>(clip.media, clip.fed, clip.slot.index, clip.nextNumber() < due);
+    int frame = clip.order.frameAt(clip.fed);
+    boolean late = clip.segment * frameRate + frame < due;
+    Turn<T> turn = new Turn<>(clip.media, clip.fed, frame, clip.slot.index, late);
     budget.spend();
     clip.slot.lastTurn = ++turns;
-    if (++clip.fed == frameRate) {
-      clip.leaveSlot();
-    }
+    lastFed.put(decoder, clip);
+    clip.advance();
     return turn;
   }
 

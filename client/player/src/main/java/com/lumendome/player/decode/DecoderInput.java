@@ -72,9 +72,9 @@ public final class DecoderInput<T> {
   }
 
   private Unit<T> unit(DecodeSchedule.Turn<T> turn) {
-    ByteBuffer own = framesOf.apply(turn.clip()).get(turn.frame()).duplicate();
+    ByteBuffer own = framesOf.apply(turn.clip()).get(turn.chunk()).duplicate();
     ByteBuffer bytes = turns == null ? own : turns.join(own, turn.slot());
-    boolean key = turns == null ? turn.frame() == 0 : !begun;
+    boolean key = turns == null ? turn.chunk() == 0 : !begun;
     begun = true;
     stampUs += Grid.SEGMENT_US / plan.frameRate();
     return new Unit<>(turn, bytes, key, stampUs);

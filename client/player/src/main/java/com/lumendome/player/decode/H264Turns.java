@@ -1,194 +1,182 @@
 package com.lumendome.player.decode;
 
+import static com.lumendome.media.frames.H264Frame.IDR_SLICE;
+import static com.lumendome.media.frames.H264Frame.REFERENCE;
+import static com.lumendome.media.frames.H264Frame.SLICE;
+
 import com.lumendome.media.BadInputException;
-import java.nio.Buffer;
+import com.lumendome.media.frames.H264Frame;
+import com.lumendome.media.frames.H264Setup;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Lets H.264 tiles of one size take turns in one stream. A tile's frame refers only to the one
- * before it, and a decoder keeps up to 16 reference pictures, so each slot gets one of those. Only
- * headers change, so every pixel is that of the tile decoded alone. The fields are those of ITU-T
- * H.264, section 7.3:
+ * Lets H.264 clips of one size take turns in one stream. A decoder keeps up to 16 reference
+ * pictures. Between its turns a clip needs only its last P frame, so each slot gets one of them. A
+ * turn is one group, whose B frames need two more. Only headers change, so every pixel is that of
+ * the clip decoded alone. The fields are those of ITU-T H.264, section 7.3:
  *
  * <pre>
- * frame_num                  counts the stream's pictures, and not the tile's
- * ref_pic_list_modification  puts the slot's last picture first
- * dec_ref_pic_marking        frees that picture; and only the stream's first picture is an IDR
+ * frame_num                  counts the stream's references, and not the clip's
+ * pic_order_cnt_lsb          counts its pictures as they come, so that none is held back
+ * ref_pic_list_modification  names the picture before, and for a B frame the one after
+ * dec_ref_pic_marking        frees those of the last turn; only the first picture is an IDR
  * </pre>
  */
 public final class H264Turns {
-  public static final int SLOTS = 16;
-
-  private static final int FRAME_NUM_BITS = 16;
-  private static final int SLICE = 1;
-  private static final int IDR_SLICE = 5;
-  private static final int SPS = 7;
-  private static final int PPS = 8;
-
-  /** In a unit's header byte: it is needed by later ones. */
-  private static final int REFERENCE = 0x60;
-
-  private static final int HIGH_PROFILE = 100;
+  private static final int MOST_REFERENCES = 16;
+  private static final int FOR_B_FRAMES = 2;
+  private static final int COUNTER_BITS = 16;
   private static final int LEVEL = 42;
 
-  /** Sixteen of the largest tiles of two eyes are too many references for the other. */
-  private static final int STEREO_LEVEL = 51;
+  /** That level's room for references. The largest tiles of two eyes need a higher one. */
+  private static final int LEVEL_PIXELS = 34_816 * 256;
 
+  private static final int HIGHER_LEVEL = 51;
   private static final byte[] START_CODE = {0, 0, 0, 1};
 
-  private final int macroblocks;
-  private final int eyes;
+  private final int width;
+  private final int height;
+  private final boolean bFrames;
 
-  /** By slot: the number of its last picture, or -1. */
-  private final long[] lastPicture = new long[SLOTS];
+  /** By slot: its last key or P frame. */
+  private final @Nullable Picture[] latest;
 
-  /** By slot: the length of frame_num in its tile. */
-  private final int[] tileFrameNumBits = new int[SLOTS];
+  /** Of the last turn: its slot, the picture before its group, and the B frame in its middle. */
+  private int turn = -1;
 
-  private ByteBuffer pps = ByteBuffer.allocate(0);
-  private long pictures;
+  private @Nullable Picture before;
+  private @Nullable Picture middle;
 
-  public H264Turns(int side, int eyes) {
-    this.eyes = eyes;
-    macroblocks = side / 16;
-    Arrays.fill(lastPicture, -1);
+  private @Nullable ByteBuffer pps;
+
+  // Only their lowest bits are used, so they may overflow.
+  private int references;
+  private int pictures;
+
+  private record Picture(H264Frame frame, int number) {}
+
+  /** The size is in pixels, and the slots are at most {@link #mostSlots}. */
+  public H264Turns(int width, int height, int slots, boolean bFrames) {
+    this.width = width;
+    this.height = height;
+    this.bFrames = bFrames;
+    latest = new Picture[slots];
+  }
+
+  public static int mostSlots(boolean bFrames) {
+    return MOST_REFERENCES - (bFrames ? FOR_B_FRAMES : 0);
   }
 
   /** Whether a slot has been idle for so long that this stream must give way to a new one. */
   public boolean isSpent() {
-    return Arrays.stream(lastPicture)
-        .anyMatch(last -> last >= 0 && pictures - last >= (1 << FRAME_NUM_BITS) - 1);
+    for (Picture each : latest) {
+      if (each != null && references - each.number >= (1 << COUNTER_BITS) - 1 - spare()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
-   * The next access unit of the stream. A slot's frames must come in their tile's order, from its
-   * first. Throws {@link BadInputException}, and leaves the stream whole, if the tile is not as
+   * The next access unit of the stream. A slot's frames must come in their clip's order, from a key
+   * frame, and a group's with no other between. B frames that no later one needs may be left out.
+   * Throws {@link BadInputException}, and leaves the stream whole, if the clip is not as
    * docs/reference/video.md says.
    */
-  public ByteBuffer join(ByteBuffer frame, int slot) {
-    ByteBuffer unit = afterStartCode(frame.slice());
-    boolean first = type(unit) == SPS;
-    if (first) {
-      tileFrameNumBits[slot] = readSps(new NalReader(unit));
-      unit = afterStartCode(unit);
-      takePps(unit);
-      unit = afterStartCode(unit);
+  public ByteBuffer join(ByteBuffer bytes, int slot) {
+    Picture last = latest[slot];
+    H264Frame frame = H264Frame.read(bytes, last == null ? null : last.frame.setup());
+    H264Setup setup = frame.setup();
+    require(setup.width() == width && setup.height() == height, "it has another size");
+    require(!frame.isKey() || pps == null || pps.equals(setup.pps()), "it has another PPS");
+    List<Picture> used = new ArrayList<>();
+    List<Picture> freed = new ArrayList<>();
+    Picture own = new Picture(frame, references);
+    if (frame.isB()) {
+      require(slot == turn && before != null, "a B frame is outside its group");
+      require(middle == null || !frame.reference(), "a group has two middles");
+      boolean late = middle != null && frame.framesAfter(middle.frame) > 0;
+      add(used, late ? middle : before);
+      add(used, late || middle == null ? last : middle);
+      middle = frame.reference() ? own : middle;
+    } else {
+      add(used, frame.isKey() ? null : last);
+      add(freed, before);
+      add(freed, middle);
+      before = bFrames && !frame.isKey() ? last : null;
+      add(freed, before == null ? last : null);
+      middle = null;
+      turn = slot;
+      latest[slot] = own;
     }
-    require(type(unit) == (first ? IDR_SLICE : SLICE) && (first || lastPicture[slot] >= 0));
-    NalReader in = new NalReader(unit);
-    byte[] header = sliceHeader(in, first, slot);
-    ByteBuffer data = in.rest();
-    byte[] sps = pictures == 0 ? sps() : new byte[0];
-    int setupBytes = pictures == 0 ? sps.length + START_CODE.length + pps.remaining() : 0;
-    ByteBuffer out = ByteBuffer.allocate(setupBytes + header.length + data.remaining());
-    if (pictures == 0) {
-      out.put(sps).put(START_CODE).put(pps.duplicate());
-    }
-    lastPicture[slot] = pictures++;
-    return ByteBuffer.wrap(out.put(header).put(data).array());
+    byte[] opening = pps == null ? opening(setup) : new byte[0];
+    byte[] header = sliceHeader(frame, pps == null, used, freed);
+    pps = setup.pps();
+    references += frame.reference() ? 1 : 0;
+    pictures++;
+    ByteBuffer out = ByteBuffer.allocate(opening.length + header.length + frame.data().remaining());
+    return ByteBuffer.wrap(out.put(opening).put(header).put(frame.data().duplicate()).array());
   }
 
   /** Neither header ends in a zero byte, so the data after it needs no new escapes. */
-  private byte[] sliceHeader(NalReader in, boolean first, int slot) {
-    NalWriter out = new NalWriter(REFERENCE | (pictures == 0 ? IDR_SLICE : SLICE));
-    out.numbers(in.number(), in.number(), in.number()); // first_mb, slice_type, PPS id
-    in.bits(tileFrameNumBits[slot]);
-    out.bits(FRAME_NUM_BITS, (int) pictures);
-    int back = (int) (pictures - lastPicture[slot] - 1);
-    if (first) {
-      in.number(); // idr_pic_id
-      in.bits(2); // An IDR's marking.
+  private byte[] sliceHeader(
+      H264Frame frame, boolean opens, List<Picture> used, List<Picture> freed) {
+    NalWriter out = new NalWriter((frame.reference() ? REFERENCE : 0) | (opens ? IDR_SLICE : SLICE));
+    out.numbers(0, frame.type(), 0).bits(COUNTER_BITS, references);
+    if (opens) {
+      out.numbers(0); // idr_pic_id
+    }
+    out.bits(bFrames ? COUNTER_BITS : 0, 2 * pictures);
+    out.bits(frame.isB() ? 1 : 0, 1); // Motion is predicted spatially.
+    out.bits(frame.isKey() ? 0 : 1, 0); // One reference in each list, as the PPS has it.
+    for (Picture each : used) {
+      out.bits(1, 1).numbers(0, references - each.number - 1, 3);
+    }
+    if (freed.isEmpty()) {
+      out.bits(opens ? 2 : frame.reference() ? 1 : 0, 0);
     } else {
-      // One reference, in the usual list, with the usual marking.
-      require((in.bits(1) == 0 || in.number() == 0) && in.bits(2) == 0);
-      out.bits(1, 1).numbers(0).bits(1, 1).numbers(0, back, 3);
+      out.bits(1, 1);
+      freed.forEach(each -> out.numbers(1, references - each.number - 1));
+      out.numbers(0);
     }
-    if (pictures == 0) {
-      out.numbers(0).bits(2, 0);
-    } else if (lastPicture[slot] < 0) {
-      out.bits(1, 0);
-    } else {
-      out.bits(1, 1).numbers(1, back, 0);
-    }
-    if (!first) {
-      out.numbers(in.number()); // cabac_init_idc
-    }
-    out.numbers(in.number()); // slice_qp_delta
-    int deblocking = in.number();
-    out.numbers(deblocking);
-    if (deblocking != 1) {
-      out.numbers(in.number(), in.number());
-    }
+    frame.tail().forEach(out::numbers);
     return out.finish(1);
   }
 
-  private byte[] sps() {
-    NalWriter out =
-        new NalWriter(REFERENCE | SPS)
-            .bits(8, HIGH_PROFILE)
-            .bits(8, 0)
-            .bits(8, eyes == 1 ? LEVEL : STEREO_LEVEL);
+  /** The stream's own SPS, and the clips' PPS. */
+  private byte[] opening(H264Setup setup) {
+    int kept = latest.length + spare();
+    NalWriter out = new NalWriter(REFERENCE | H264Setup.SPS).bits(8, H264Setup.HIGH_PROFILE);
+    out.bits(8, 0).bits(8, width * height * kept <= LEVEL_PIXELS ? LEVEL : HIGHER_LEVEL);
     out.numbers(0, 1, 0, 0).bits(2, 0); // Id 0, 4:2:0, 8 bits, no scaling matrices.
-    out.numbers(FRAME_NUM_BITS - 4, 2, SLOTS).bits(1, 0); // Pictures are shown as they come.
-    out.numbers(macroblocks - 1, eyes * macroblocks - 1)
-        .bits(4, 0b1101); // Frames, no crop, with a VUI.
+    out.numbers(COUNTER_BITS - 4);
+    // Type 2 needs no counter, but forbids two pictures in a row that are no references.
+    out.numbers(bFrames ? new int[] {0, COUNTER_BITS - 4} : new int[] {2});
+    out.numbers(kept).bits(1, 0);
+    out.numbers(width / 16 - 1, height / 16 - 1).bits(4, 0b1101); // Frames, no crop, with a VUI.
     out.bits(3, 0b001).bits(5, 0b10101).bits(24, 0x010101); // BT.709, in limited range.
-    out.bits(5, 0).bits(2, 0b11).numbers(0, 0, 15, 15, 0, SLOTS); // No picture is held back.
-    return out.bits(1, 1).finish(0);
+    out.bits(5, 0).bits(2, 0b11).numbers(0, 0, 15, 15, 0, kept); // No picture is held back.
+    byte[] sps = out.bits(1, 1).finish(0);
+    ByteBuffer both = ByteBuffer.allocate(sps.length + START_CODE.length + setup.pps().remaining());
+    return both.put(sps).put(START_CODE).put(setup.pps().duplicate()).array();
   }
 
-  /** Returns the length of frame_num. */
-  private int readSps(NalReader in) {
-    require(in.bits(8) == HIGH_PROFILE);
-    in.bits(16);
-    require(areNext(in, 0, 1, 0, 0) && in.bits(2) == 0);
-    int frameNumBits = in.number() + 4;
-    require(frameNumBits <= FRAME_NUM_BITS && in.number() == 2 && in.number() <= 1);
-    in.bits(1);
-    require(areNext(in, macroblocks - 1, eyes * macroblocks - 1) && in.bits(1) == 1);
-    return frameNumBits;
+  private int spare() {
+    return bFrames ? FOR_B_FRAMES : 0;
   }
 
-  private void takePps(ByteBuffer unit) {
-    NalReader in = new NalReader(unit);
-    // CABAC, one slice group, one reference, and no weights.
-    require(type(unit) == PPS && areNext(in, 0, 0) && in.bits(2) == 0b10);
-    require(areNext(in, 0, 0, 0) && in.bits(3) == 0);
-    int end = unit.limit() - afterStartCode(unit).limit() - 1;
-    while (unit.get(end - 1) == 0) {
-      end--;
+  private static void add(List<Picture> pictures, @Nullable Picture picture) {
+    if (picture != null) {
+      pictures.add(picture);
     }
-    ByteBuffer own = unit.duplicate();
-    ((Buffer) own).limit(end); // Android has only Buffer's methods.
-    require(pictures == 0 || own.equals(pps));
-    pps = own;
   }
 
-  /** The next unit and all that follows it, from index 0. */
-  private static ByteBuffer afterStartCode(ByteBuffer bytes) {
-    int at = 3;
-    while (at < bytes.limit()
-        && (bytes.get(at - 1) != 1 || bytes.get(at - 2) != 0 || bytes.get(at - 3) != 0)) {
-      at++;
-    }
-    require(at < bytes.limit());
-    ByteBuffer rest = bytes.duplicate();
-    ((Buffer) rest).position(at);
-    return rest.slice();
-  }
-
-  private static boolean areNext(NalReader in, int... numbers) {
-    return Arrays.stream(numbers).allMatch(number -> in.number() == number);
-  }
-
-  private static int type(ByteBuffer unit) {
-    return unit.get(0) & 0x1f;
-  }
-
-  private static void require(boolean holds) {
+  private static void require(boolean holds, String otherwise) {
     if (!holds) {
-      throw new BadInputException("a tile is not H.264 with one reference picture, of its size");
+      throw new BadInputException("a clip cannot take turns: " + otherwise);
     }
   }
 }

@@ -3,7 +3,10 @@ package com.lumendome.player.headset;
 import com.lumendome.media.Chunks;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.FrameOrder;
+import com.lumendome.media.frames.TileFrames;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -23,6 +26,9 @@ public final class VideoClip {
   private final int position;
   private final int level;
   private final ByteBuffer chunks;
+
+  /** Empty until they are asked for. */
+  private volatile List<ByteBuffer> codedFrames = List.of();
 
   /**
    * The part of the equirectangular sphere that a picture fills, exactly.
@@ -70,16 +76,29 @@ public final class VideoClip {
   }
 
   /**
-   * H.264's access units in Annex B form, or AV1's temporal units, in the order of both decoding
-   * and display. The first is a key frame that holds its own headers, so start there even if its
+   * H.264's access units in Annex B form, or AV1's temporal units, in the order of decoding, each
+   * with the time at which it is shown. The first is a key frame that holds its own headers, so start there even if its
    * time has passed.
    */
   public List<MediaSample> frames() {
-    return MediaSample.spread(segment, codedFrames());
+    List<MediaSample> samples = new ArrayList<>();
+    for (ByteBuffer frame : codedFrames()) {
+      samples.add(new MediaSample(timeUs(order().frameAt(samples.size())), frame.asReadOnlyBuffer()));
+    }
+    return samples;
   }
 
   List<ByteBuffer> codedFrames() {
-    return Chunks.split(chunks, format.frameRate());
+    List<ByteBuffer> frames = codedFrames;
+    if (frames.isEmpty()) {
+      frames = TileFrames.split(format, level, chunks);
+      codedFrames = frames;
+    }
+    return frames;
+  }
+
+  private FrameOrder order() {
+    return FrameOrder.of(format, level);
   }
 
   long timeUs(int frame) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.FrameOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plays an 8K show of 30 frames a second, in virtual time, to decoders that are never busy. */
 class DecodeScheduleTest {
@@ -33,13 +36,20 @@ class DecodeScheduleTest {
   /** What each slot of each decoder last had. */
   private final Map<List<Integer>, Picture> references = new HashMap<>();
 
+  /** What each decoder last had. */
+  private final Map<Integer, DecodeSchedule.Turn<Clip>> lastTurns = new HashMap<>();
+
+  private final List<Integer> tileFrames = new ArrayList<>();
+  private int group = 1;
   private DecodePlan plan;
   private DecodeSchedule<Clip> schedule;
   private long nowUs;
   private long positionUs;
 
-  @Test
-  void aViewWithMoreTilesThanSlotsHasEveryFrameInTimeAndOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void aViewWithMoreTilesThanSlotsHasEveryFrameInTimeAndOnce(int frames) {
+    group = frames;
     open(3, 100_000);
     see(0, 24);
     IntStream.range(0, 3).forEach(segment -> arrive(segment, 0, 24, LARGE));
@@ -143,9 +153,24 @@ class DecodeScheduleTest {
     assertThat(framesInTime(2)).contains(3);
   }
 
-  /** Every turn is checked for its order and its decoder as it is taken. */
   @Test
-  void anyTurnsSeeksAndArrivalsGiveValidStreamsWithinTheLimit() {
+  void aLateTileLeavesOutTheBFramesOfItsPast() {
+    group = 4;
+    open(3, 100_000);
+    see(0, 1);
+    positionUs = 500_000;
+    arrive(0, 0, 1, SMALL);
+    play(4);
+
+    assertThat(tileFrames).containsExactly(0, 4, 8, 12, 16, 14, 15, 20, 18, 17, 19);
+    assertThat(framesInTime(0)).containsExactlyInAnyOrder(15, 16, 17, 18, 19, 20);
+  }
+
+  /** Every turn is checked for its order and its decoder as it is taken. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void anyTurnsSeeksAndArrivalsGiveValidStreamsWithinTheLimit(int frames) {
+    group = frames;
     SplittableRandom random = new SplittableRandom(7);
     open(3, 960);
     for (int step = 0; step < 2_000; step++) {
@@ -169,7 +194,8 @@ class DecodeScheduleTest {
   }
 
   private void open(int decoders, int framesPerSecond) {
-    plan = new DecodePlan(new DecoderLimits(decoders, framesPerSecond), DecodePlanTest.EIGHT_K);
+    VideoFormat format = DecodePlanTest.EIGHT_K.with(VideoFormat.Feature.GROUP, group);
+    plan = new DecodePlan(new DecoderLimits(decoders, framesPerSecond), format);
     schedule = new DecodeSchedule<>(plan);
   }
 
@@ -211,10 +237,23 @@ class DecodeScheduleTest {
     if (turn != null) {
       Clip clip = turn.clip();
       Picture picture = new Picture(clip, turn.frame());
-      Picture before = references.put(List.of(decoder, turn.slot()), picture);
       assertThat(decoder).isEqualTo(clip.level() == 0 ? 0 : clip.level() < LARGE ? 1 : 2);
-      if (turn.frame() > 0) {
-        assertThat(before).isEqualTo(new Picture(clip, turn.frame() - 1));
+      FrameOrder order = new FrameOrder(RATE, clip.level() == 0 ? 1 : group);
+      assertThat(turn.slot()).isLessThan(H264Turns.mostSlots(group > 1));
+      assertThat(turn.frame()).isEqualTo(order.frameAt(turn.chunk()));
+      DecodeSchedule.Turn<Clip> last = lastTurns.put(decoder, turn);
+      if (order.opensGroup(turn.chunk())) {
+        Picture before = references.put(List.of(decoder, turn.slot()), picture);
+        if (turn.chunk() > 0) {
+          assertThat(before).isEqualTo(new Picture(clip, turn.chunk() - 1));
+        }
+      } else {
+        // It follows its group's P frame, or the middle, or a B frame that followed that.
+        assertThat(last.clip()).isEqualTo(clip);
+        assertThat(turn.chunk() - last.chunk()).isBetween(1, order.opensGroup(last.chunk()) ? 1 : 2);
+      }
+      if (decoder > 0) {
+        tileFrames.add(turn.frame());
       }
       fedAtUs.add(nowUs);
       if (!turn.late()) {

@@ -10,7 +10,7 @@ import com.lumendome.lab.run.shows.ShowCache;
 import com.lumendome.lab.scenario.Film;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Chunks;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoFormat;
@@ -71,8 +71,10 @@ public final class EncodedFilm {
       Manifest manifest = folder.readCatalog().manifest();
       show = Optional.of(folder);
       table = TileTable.of(folder, Math.min(seconds, manifest.segments()));
-      format = probe.format(table.packBytes());
       VideoFormat stored = manifest.video();
+      // A show of an earlier release is played as that made it.
+      int group = stored == null ? 1 : stored.get(VideoFormat.Feature.GROUP);
+      format = probe.format(table.packBytes()).with(VideoFormat.Feature.GROUP, group);
       if (stored == null || !hasTheFilmsForm(stored)) {
         throw notOfThisFilm("its codec, size or frame rate differs");
       }
@@ -152,7 +154,7 @@ public final class EncodedFilm {
       for (int tile = 0; tile < streams.size(); tile++) {
         try (FileChannel out = FileChannel.open(work.resolve(streams.get(tile)), CREATE, APPEND)) {
           pack.position(index.offset(tile, level));
-          out.write(Chunks.split(pack, format.frameRate()).toArray(ByteBuffer[]::new));
+          out.write(TileFrames.split(format, level, pack).toArray(ByteBuffer[]::new));
         }
       }
     }

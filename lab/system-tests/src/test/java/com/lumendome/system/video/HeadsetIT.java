@@ -204,7 +204,7 @@ class HeadsetIT {
                   clip.width(),
                   clip.height());
       assertThat(psnrDb(ffmpeg.decode(clip), ffmpeg.run(source))).isGreaterThan(28);
-      assertThat(clip.frames().getLast().timeUs()).isEqualTo(1_900_000);
+      assertThat(clip.frames().stream().mapToLong(MediaSample::timeUs).max()).hasValue(1_900_000);
     }
     assertThat(sound.get(51).timeUs()).isEqualTo(1_020_000);
     ShortBuffer pcm = ffmpeg.decode(sound);

@@ -5,7 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.Chunks;
+import com.lumendome.media.Manifest;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.FrameOrder;
+import com.lumendome.media.frames.TileFrames;
+import com.lumendome.origin.publishing.ShowMaker;
+import java.util.Objects;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.publishing.Publisher;
@@ -25,7 +30,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The packager's tiles, of every level, through the player's joined stream and ffmpeg. */
 class TileTurnsTest {
@@ -44,73 +49,104 @@ class TileTurnsTest {
     ffmpeg = new FfmpegDecoder(folder);
   }
 
-  /** At one frame a second, a tile has no reference picture. */
+  /**
+   * At one frame a second, a tile has no reference picture. The other rates end a second with a
+   * group of one, two, three and four frames.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {1, 30})
-  void everyPixelIsThatOfTheTileDecodedAlone(int rate) throws Exception {
-    List<ByteBuffer> frames = publishedFrames(rate);
+  @CsvSource({"1, 1", "1, 30", "4, 1", "4, 30", "4, 7", "4, 8", "4, 5"})
+  void everyPixelIsThatOfTheTileDecodedAlone(int group, int rate) throws Exception {
+    List<ByteBuffer> frames = publishedFrames(group, rate);
     byte[] alone = ffmpeg.planes(frames);
     assertThat(alone).hasSize(frames.size() * PICTURE_BYTES);
 
     SplittableRandom random = new SplittableRandom(rate);
-    H264Turns turns = new H264Turns(SIDE, 1);
-    int[] next = new int[H264Turns.SLOTS];
-    int[] order = new int[PICTURES];
+    FrameOrder order = new FrameOrder(rate, group);
+    int slots = H264Turns.mostSlots(group > 1);
+    H264Turns turns = new H264Turns(SIDE, SIDE, slots, group > 1);
+    int pictures = group == 1 ? PICTURES : rate == 30 ? 2 * PICTURES : 5_000;
+    int[] next = new int[slots];
+    List<Integer> shown = new ArrayList<>();
     List<ByteBuffer> stream = new ArrayList<>();
-    for (int picture = 0; picture < PICTURES; picture++) {
+    while (stream.size() < pictures) {
       // Some slots wait long for a turn, and some tiles are given up half-way.
-      int slot = random.nextInt(1 + random.nextInt(1 + random.nextInt(H264Turns.SLOTS)));
+      int slot = random.nextInt(1 + random.nextInt(1 + random.nextInt(slots)));
       if (next[slot] % rate == 0 || random.nextInt(100) == 0) {
         next[slot] = rate * random.nextInt(frames.size() / rate);
       }
-      order[picture] = next[slot]++;
-      stream.add(turns.join(frames.get(order[picture]), slot));
+      // Some groups are late, and leave out the B frames of their past.
+      int due = random.nextInt(8) == 0 ? next[slot] % rate + random.nextInt(group + 1) : 0;
+      do {
+        int index = next[slot] % rate;
+        if (order.opensGroup(index) || order.lastServed(index) >= due) {
+          stream.add(turns.join(frames.get(next[slot]), slot));
+          shown.add(next[slot] - index + order.frameAt(index));
+        }
+      } while (!order.opensGroup(++next[slot] % rate));
     }
 
     byte[] joined = ffmpeg.planes(stream);
-    assertThat(joined.length).isEqualTo(PICTURES * PICTURE_BYTES);
-    for (int picture = 0; picture < PICTURES; picture++) {
-      assertThat(Arrays.equals(picture(joined, picture), picture(alone, order[picture])))
+    assertThat(joined.length).isEqualTo(stream.size() * PICTURE_BYTES);
+    for (int picture = 0; picture < stream.size(); picture++) {
+      assertThat(Arrays.equals(picture(joined, picture), picture(alone, shown.get(picture))))
           .as("picture %d", picture)
           .isTrue();
     }
   }
 
-  @Test
-  void aMalformedFrameIsRefusedAndAStreamWithAnIdleSlotEndsInTime() throws Exception {
-    List<ByteBuffer> frames = publishedFrames(2);
-    H264Turns turns = new H264Turns(SIDE, 1);
+  @ParameterizedTest
+  @CsvSource({"1, 65535", "4, 65533"})
+  void aMalformedFrameIsRefusedAndAStreamWithAnIdleSlotEndsInTime(int group, int pictures)
+      throws Exception {
+    List<ByteBuffer> frames = publishedFrames(group, 2);
+    int slots = H264Turns.mostSlots(group > 1);
+    H264Turns turns = new H264Turns(SIDE, SIDE, slots, group > 1);
     for (ByteBuffer bad :
         List.of(frames.get(1), frames.get(0).slice(0, 9), ByteBuffer.allocate(9))) {
       assertThatThrownBy(() -> turns.join(bad, 0)).isInstanceOf(BadInputException.class);
     }
-    assertThatThrownBy(() -> new H264Turns(2 * SIDE, 1).join(frames.get(0), 0))
-        .isInstanceOf(BadInputException.class);
+    H264Turns larger = new H264Turns(2 * SIDE, 2 * SIDE, slots, group > 1);
+    assertThatThrownBy(() -> larger.join(frames.get(0), 0)).isInstanceOf(BadInputException.class);
 
     List<ByteBuffer> stream = new ArrayList<>(List.of(turns.join(frames.get(0), 0)));
     while (!turns.isSpent()) {
       stream.add(turns.join(frames.get(0), 1));
     }
-    assertThat(ffmpeg.planes(stream).length).isEqualTo(65_535 * PICTURE_BYTES);
+    assertThat(ffmpeg.planes(stream).length).isEqualTo(pictures * PICTURE_BYTES);
   }
 
-  /** Of one tile after another. */
-  private List<ByteBuffer> publishedFrames(int rate) throws IOException, InterruptedException {
+  @Test
+  void aBFrameThatAnotherTileHasPartedFromItsGroupIsRefused() throws Exception {
+    List<ByteBuffer> frames = publishedFrames(4, 5);
+    H264Turns turns = new H264Turns(SIDE, SIDE, 2, true);
+    turns.join(frames.get(0), 0);
+    turns.join(frames.get(1), 0);
+    turns.join(frames.get(5), 1);
+
+    assertThatThrownBy(() -> turns.join(frames.get(2), 0)).hasMessageContaining("outside its group");
+  }
+
+  /** Of one tile after another. Groups of one frame are those of earlier releases. */
+  private List<ByteBuffer> publishedFrames(int group, int rate)
+      throws IOException, InterruptedException {
     ffmpeg.run(
-        "-f lavfi -i testsrc2=384x192:rate=%d:duration=2,noise=alls=6:allf=t -qp 0 -f mp4"
-            .formatted(rate));
+        "-f lavfi -i testsrc2=384x192:rate=%d:duration=%d,noise=alls=6:allf=t -qp 0 -f mp4"
+            .formatted(rate, rate == 1 ? 2 : 1));
     Path film = Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"));
     Path shows = folder.resolve("shows");
-    ShowFolder show =
-        new FolderStorage(shows)
-            .folder(new Publisher(shows).publish(new VideoShow("a", film, _ -> {}), _ -> {}).id());
+    VideoShow today = new VideoShow("a", film, _ -> {});
+    ShowMaker maker = group == 1 ? today.earlierReleases().getFirst() : today;
+    Manifest manifest = new Publisher(shows).publish(maker, _ -> {});
+    VideoFormat format = Objects.requireNonNull(manifest.video());
+    assertThat(format.get(VideoFormat.Feature.GROUP)).isEqualTo(group);
+    ShowFolder show = new FolderStorage(shows).folder(manifest.id());
     SegmentIndex index = show.readIndex(0);
     List<ByteBuffer> frames = new ArrayList<>();
     for (int level = 1; level < Grid.LEVELS; level++) {
       ByteBuffer pack = ByteBuffer.wrap(Files.readAllBytes(show.pack(0, level)));
       for (int tile = 0; tile < Grid.TILES; tile++) {
-        frames.addAll(
-            Chunks.split(pack.slice(index.offset(tile, level), index.size(tile, level)), rate));
+        ByteBuffer bytes = pack.slice(index.offset(tile, level), index.size(tile, level));
+        frames.addAll(TileFrames.split(format, level, bytes));
       }
     }
     return frames;

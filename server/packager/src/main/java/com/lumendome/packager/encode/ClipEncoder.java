@@ -1,5 +1,6 @@
 package com.lumendome.packager.encode;
 
+import com.lumendome.media.Chunks;
 import com.lumendome.media.VideoCodec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -10,9 +11,10 @@ import java.util.List;
  * to all of them as x264's constant rate factor, of which 6 more about halves the size.
  */
 public sealed interface ClipEncoder permits X264, SvtAv1 {
-  static ClipEncoder of(VideoCodec codec) {
+  /** {@code earlier} asks for the bytes of a release before 0.7.0. */
+  static ClipEncoder of(VideoCodec codec, boolean earlier) {
     return switch (codec) {
-      case H264 -> new X264();
+      case H264 -> new X264(earlier ? 1 : X264.GROUP);
       case AV1 -> new SvtAv1();
     };
   }
@@ -25,6 +27,16 @@ public sealed interface ClipEncoder permits X264, SvtAv1 {
 
   /** What a second of base layer may take, with its sound. */
   int baseBytes();
+
+  /** Of a tile's {@link com.lumendome.media.frames.FrameOrder}. */
+  default int group() {
+    return 1;
+  }
+
+  /** Makes a tile of one of the clips that {@link #split} gives. */
+  default byte[] tile(List<ByteBuffer> frames) {
+    return Chunks.join(frames);
+  }
 
   /** Any higher gives the same. */
   double maxCrf();

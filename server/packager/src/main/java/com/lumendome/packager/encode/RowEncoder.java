@@ -3,7 +3,6 @@ package com.lumendome.packager.encode;
 import static com.lumendome.media.Grid.COLUMNS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.lumendome.media.Chunks;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.source.RawSecond;
 import java.io.IOException;
@@ -117,7 +116,7 @@ record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition
     for (int i = 0; i < renditions.size(); i++) {
       byte[] stream = Files.readAllBytes(second.folder().resolve(name(i)));
       tiles.add(
-          encoder.split(stream, columns().size(), frames).stream().map(Chunks::join).toList());
+          encoder.split(stream, columns().size(), frames).stream().map(encoder::tile).toList());
     }
     return tiles;
   }

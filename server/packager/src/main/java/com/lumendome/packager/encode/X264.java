@@ -1,20 +1,35 @@
 package com.lumendome.packager.encode;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Chunks;
 import com.lumendome.media.Grid;
+import com.lumendome.media.frames.FrameOrder;
+import com.lumendome.media.frames.H264Frame;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.media.VideoFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
-/** The settings for H.264, which docs/reference/video.md promises to players. */
-final class X264 implements ClipEncoder {
+/** The settings for H.264, which docs/reference/video.md promises to players.
+ *
+ * @param group 1 for the tiles of releases before 0.7.0
+ */
+record X264(int group) implements ClipEncoder {
+  /** Longer groups, and groups of lengths that x264 chooses, need more bytes. */
+  static final int GROUP = 4;
+
   /**
    * For sharp tiles, which are most of the work. They take turns in one stream, and so have one
-   * reference and no weights. See journal/av1.md for what a slower preset would gain.
+   * reference on each side, no weights, and motion that is not predicted from another picture's.
+   * See journal/b-frames-in-turns.md.
    */
-  private static final String FAST =
+  private static final String TILES =
+      "-preset medium -trellis 2 -refs 1 -weightp 0 -weightb 0 -direct-pred spatial"
+          + " -b_strategy 0 -b-pyramid normal";
+
+  private static final String EARLIER_TILES =
       "-preset superfast -trellis 1 -subq 4 -partitions p8x8,i8x8,i4x4 -refs 1 -weightp 0";
 
   private static final String THOROUGH = "-preset faster";
@@ -44,12 +59,12 @@ final class X264 implements ClipEncoder {
   @Override
   public String tileOutput(Rendition rendition, int frameRate, String file) {
     return "-maxrate %1$s -bufsize %1$s ".formatted(8 * rendition.maxTileBytes())
-        + output(FAST, rendition.crf(), frameRate, file);
+        + output(group == 1 ? EARLIER_TILES : TILES, group, rendition.crf(), frameRate, file);
   }
 
   @Override
   public String baseOutput(double crf, int frameRate, String file) {
-    return output(THOROUGH, crf, frameRate, file);
+    return output(THOROUGH, 1, crf, frameRate, file);
   }
 
   @Override
@@ -62,16 +77,37 @@ final class X264 implements ClipEncoder {
     return AccessUnits.split(stream, clips, frames);
   }
 
-  private static String output(String effort, double crf, int frameRate, String file) {
+  /** Players take the frames' order on trust, and another x264 might choose another. */
+  @Override
+  public byte[] tile(List<ByteBuffer> frames) {
+    if (group == 1) {
+      return Chunks.join(frames);
+    }
+    FrameOrder order = new FrameOrder(frames.size(), group);
+    H264Frame last = H264Frame.read(frames.getFirst(), null);
+    for (int index = 1; index < frames.size(); index++) {
+      H264Frame frame = H264Frame.read(frames.get(index), last.setup());
+      if (frame.isB() == order.opensGroup(index)
+          || frame.framesAfter(last) != order.frameAt(index) - order.frameAt(index - 1)) {
+        throw new BadInputException(
+            "this ffmpeg's x264 puts B frames in an unknown order; use a newer one");
+      }
+      last = frame;
+    }
+    return TileFrames.join(frames);
+  }
+
+  private static String output(String effort, int group, double crf, int frameRate, String file) {
     return String.format(
         Locale.ROOT,
         "-c:v libx264 %s -tune psnr -crf %.1f -threads 1 -x264-params"
-            + " keyint=%3$d:min-keyint=%3$d:fps=%3$d:force-cfr=1:scenecut=0:bframes=0:stitchable=1:cpu-independent=1"
+            + " keyint=%3$d:min-keyint=%3$d:fps=%3$d:force-cfr=1:scenecut=0:bframes=%5$d:stitchable=1:cpu-independent=1"
             + ":colorprim=bt709:transfer=bt709:colormatrix=bt709"
             + " -fps_mode passthrough -f h264 %4$s",
         effort,
         crf,
         frameRate,
-        file);
+        file,
+        group - 1);
   }
 }

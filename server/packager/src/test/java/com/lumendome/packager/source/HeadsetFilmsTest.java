@@ -14,6 +14,8 @@ import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.ffmpeg.TestFilms;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.TileFrames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -66,14 +68,14 @@ class HeadsetFilmsTest {
     ShowFolder show = publish(film, new FilmLayout(Optional.empty(), told, false));
 
     assertThat(show.readManifest().video().eyes()).isEqualTo(2);
-    byte[] base = decode(List.of(pack(show, 0)), "12:12");
+    byte[] base = decode(show, 0, List.of(pack(show, 0)), "12:12");
     List<ByteBuffer> clips = new ArrayList<>();
     ByteBuffer pack = pack(show, Grid.TOP_LEVEL);
     SegmentIndex index = show.readIndex(0);
     for (int tile = 0, at = 0; tile < Grid.TILES; at += index.size(tile++, Grid.TOP_LEVEL)) {
       clips.add(pack.slice(at, index.size(tile, Grid.TOP_LEVEL)));
     }
-    byte[] tiles = decode(clips, "1:2");
+    byte[] tiles = decode(show, Grid.TOP_LEVEL, clips, "1:2");
     for (int tile = 0; tile < Grid.TILES; tile++) {
       int column = tile % Grid.COLUMNS - (Grid.COLUMNS - columns) / 2;
       boolean empty = column < 0 || column >= columns;
@@ -158,10 +160,11 @@ class HeadsetFilmsTest {
   }
 
   /** The mean luma of so many blocks of each frame. */
-  private byte[] decode(List<ByteBuffer> clips, String blocks) throws IOException {
+  private byte[] decode(ShowFolder show, int level, List<ByteBuffer> clips, String blocks) throws IOException {
+    VideoFormat format = show.readManifest().video();
     try (OutputStream out = Files.newOutputStream(folder.resolve("clips"))) {
       for (ByteBuffer frame :
-          clips.stream().flatMap(clip -> Chunks.split(clip, RATE).stream()).toList()) {
+          clips.stream().flatMap(clip -> TileFrames.split(format, level, clip).stream()).toList()) {
         out.write(frame.array(), frame.arrayOffset(), frame.remaining());
       }
     }

@@ -1,8 +1,9 @@
-package com.lumendome.player.decode;
+package com.lumendome.media.frames;
 
 import com.lumendome.media.BadInputException;
 import java.nio.Buffer;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /** Reads the fields of one H.264 NAL unit, after its header byte. */
 final class NalReader {
@@ -14,6 +15,33 @@ final class NalReader {
   /** {@code unit} begins at index 0, with no start code. */
   NalReader(ByteBuffer unit) {
     this.unit = unit;
+  }
+
+  /** The next unit and all that follows it, from index 0. */
+  static ByteBuffer afterStartCode(ByteBuffer bytes) {
+    int at = 3;
+    while (at < bytes.limit()
+        && (bytes.get(at - 1) != 1 || bytes.get(at - 2) != 0 || bytes.get(at - 3) != 0)) {
+      at++;
+    }
+    require(at < bytes.limit());
+    ByteBuffer rest = bytes.duplicate();
+    ((Buffer) rest).position(at);
+    return rest.slice();
+  }
+
+  static void require(boolean holds) {
+    if (!holds) {
+      throw new BadInputException("a clip is not H.264 with one reference picture on each side");
+    }
+  }
+
+  int type() {
+    return at(0) & 0x1f;
+  }
+
+  boolean areNext(int... numbers) {
+    return Arrays.stream(numbers).allMatch(number -> number() == number);
   }
 
   int bits(int count) {
