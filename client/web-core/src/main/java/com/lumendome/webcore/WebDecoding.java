@@ -1,8 +1,8 @@
 package com.lumendome.webcore;
 
-import com.lumendome.media.frames.TileFrames;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.player.decode.DecodePlan;
 import com.lumendome.player.decode.DecodeSchedule;
 import com.lumendome.player.decode.DecoderInput;

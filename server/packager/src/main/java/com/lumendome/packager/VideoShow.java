@@ -325,13 +325,14 @@ public final class VideoShow implements ShowMaker {
 
   private VideoFormat format(List<Integer> meanKilobytes, int peakBaseKilobytes) {
     return new VideoFormat(
-        video.frameRate(),
-        video.sound().isPresent(),
-        ladder.widths(),
-        meanKilobytes,
-        peakBaseKilobytes,
-        codec,
-        video.picture().eyes()).with(VideoFormat.Feature.GROUP, encoder.group());
+            video.frameRate(),
+            video.sound().isPresent(),
+            ladder.widths(),
+            meanKilobytes,
+            peakBaseKilobytes,
+            codec,
+            video.picture().eyes())
+        .with(VideoFormat.Feature.GROUP, encoder.group());
   }
 
   private static int kilobytes(double bytes) {

@@ -111,7 +111,9 @@ public final class DecodePlan {
 
   /** Null for a decoder whose clips go in as they are. */
   @Nullable H264Turns newTurns(int decoder) {
-    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames()) : null;
+    return decoder > 0 && takesTurns()
+        ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames())
+        : null;
   }
 
   boolean suits(int decoder, int level) {

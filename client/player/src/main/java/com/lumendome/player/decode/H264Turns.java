@@ -124,7 +124,8 @@ public final class H264Turns {
   /** Neither header ends in a zero byte, so the data after it needs no new escapes. */
   private byte[] sliceHeader(
       H264Frame frame, boolean opens, List<Picture> used, List<Picture> freed) {
-    NalWriter out = new NalWriter((frame.reference() ? REFERENCE : 0) | (opens ? IDR_SLICE : SLICE));
+    NalWriter out =
+        new NalWriter((frame.reference() ? REFERENCE : 0) | (opens ? IDR_SLICE : SLICE));
     out.numbers(0, frame.type(), 0).bits(COUNTER_BITS, references);
     if (opens) {
       out.numbers(0); // idr_pic_id

@@ -77,13 +77,14 @@ public final class VideoClip {
 
   /**
    * H.264's access units in Annex B form, or AV1's temporal units, in the order of decoding, each
-   * with the time at which it is shown. The first is a key frame that holds its own headers, so start there even if its
-   * time has passed.
+   * with the time at which it is shown. The first is a key frame that holds its own headers, so
+   * start there even if its time has passed.
    */
   public List<MediaSample> frames() {
     List<MediaSample> samples = new ArrayList<>();
     for (ByteBuffer frame : codedFrames()) {
-      samples.add(new MediaSample(timeUs(order().frameAt(samples.size())), frame.asReadOnlyBuffer()));
+      samples.add(
+          new MediaSample(timeUs(order().frameAt(samples.size())), frame.asReadOnlyBuffer()));
     }
     return samples;
   }

@@ -250,7 +250,8 @@ class DecodeScheduleTest {
       } else {
         // It follows its group's P frame, or the middle, or a B frame that followed that.
         assertThat(last.clip()).isEqualTo(clip);
-        assertThat(turn.chunk() - last.chunk()).isBetween(1, order.opensGroup(last.chunk()) ? 1 : 2);
+        assertThat(turn.chunk() - last.chunk())
+            .isBetween(1, order.opensGroup(last.chunk()) ? 1 : 2);
       }
       if (decoder > 0) {
         tileFrames.add(turn.frame());

@@ -19,12 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param data all after the header, as it is stored
  */
 public record H264Frame(
-    H264Setup setup,
-    int type,
-    boolean reference,
-    int order,
-    List<Integer> tail,
-    ByteBuffer data) {
+    H264Setup setup, int type, boolean reference, int order, List<Integer> tail, ByteBuffer data) {
   public static final int SLICE = 1;
   public static final int IDR_SLICE = 5;
 

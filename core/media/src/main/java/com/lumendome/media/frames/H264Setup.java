@@ -13,8 +13,7 @@ import java.nio.ByteBuffer;
  * @param orderBits the length of pic_order_cnt_lsb, or 0 if frames have none
  * @param pps the whole unit, without its start code
  */
-public record H264Setup(
-    int width, int height, int frameNumBits, int orderBits, ByteBuffer pps) {
+public record H264Setup(int width, int height, int frameNumBits, int orderBits, ByteBuffer pps) {
   public static final int HIGH_PROFILE = 100;
   public static final int SPS = 7;
 

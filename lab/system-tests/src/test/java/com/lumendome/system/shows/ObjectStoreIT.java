@@ -115,7 +115,9 @@ class ObjectStoreIT {
     Path film = VideoCommandsIT.film(folder);
     String id = id(lumen(0, "publish", "film", "--video", film.toString()));
     assertThat(lumen(0, "shows")).containsPattern("film +1 .* origin1,origin2");
-    assertThat(minio.storage.read(id + "/manifest")).asString().contains("film\0video3 h264 5 none");
+    assertThat(minio.storage.read(id + "/manifest"))
+        .asString()
+        .contains("film\0video3 h264 5 none");
   }
 
   @Test

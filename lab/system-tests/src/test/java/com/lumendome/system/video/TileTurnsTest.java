@@ -5,15 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.media.frames.FrameOrder;
 import com.lumendome.media.frames.TileFrames;
-import com.lumendome.origin.publishing.ShowMaker;
-import java.util.Objects;
-import com.lumendome.media.Grid;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.publishing.Publisher;
+import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.VideoShow;
@@ -25,6 +24,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -123,7 +123,8 @@ class TileTurnsTest {
     turns.join(frames.get(1), 0);
     turns.join(frames.get(5), 1);
 
-    assertThatThrownBy(() -> turns.join(frames.get(2), 0)).hasMessageContaining("outside its group");
+    assertThatThrownBy(() -> turns.join(frames.get(2), 0))
+        .hasMessageContaining("outside its group");
   }
 
   /** Of one tile after another. Groups of one frame are those of earlier releases. */

@@ -47,7 +47,7 @@ public record LadderCalibration(
   private static final int VIEWS = Grid.COLUMNS / TrialSizes.VIEW_COLUMNS;
 
   // Each is as good as its source to the eye, at about 53 dB.
-  private static final double FINEST_H264_CRF = 14;
+  private static final double FINEST_H264_CRF = 10;
   private static final double FINEST_AV1_CRF = 14;
 
   /** Between two levels' rate factors. It changes the size by about a third. */

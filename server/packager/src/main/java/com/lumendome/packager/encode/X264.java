@@ -3,16 +3,17 @@ package com.lumendome.packager.encode;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Chunks;
 import com.lumendome.media.Grid;
+import com.lumendome.media.VideoFormat;
 import com.lumendome.media.frames.FrameOrder;
 import com.lumendome.media.frames.H264Frame;
 import com.lumendome.media.frames.TileFrames;
-import com.lumendome.media.VideoFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Locale;
 
-/** The settings for H.264, which docs/reference/video.md promises to players.
+/**
+ * The settings for H.264, which docs/reference/video.md promises to players.
  *
  * @param group 1 for the tiles of releases before 0.7.0
  */
@@ -26,8 +27,13 @@ record X264(int group) implements ClipEncoder {
    * See journal/b-frames-in-turns.md.
    */
   private static final String TILES =
-      "-preset medium -trellis 2 -refs 1 -weightp 0 -weightb 0 -direct-pred spatial"
-          + " -b_strategy 0 -b-pyramid normal";
+      "-preset medium -refs 1 -weightp 0 -weightb 0 -direct-pred spatial -b_strategy 0"
+          + " -b-pyramid normal -aq-mode 1 -aq-strength 0.3 -i_qfactor 0.833";
+
+  /** It needs a sixth fewer bytes than the next, and over twice the time. */
+  private static final String THOROUGH_TILES = TILES + " -subq 10 -trellis 2";
+
+  private static final String QUICK_TILES = TILES + " -subq 2 -trellis 0 -motion-est dia";
 
   private static final String EARLIER_TILES =
       "-preset superfast -trellis 1 -subq 4 -partitions p8x8,i8x8,i4x4 -refs 1 -weightp 0";
@@ -58,8 +64,10 @@ record X264(int group) implements ClipEncoder {
 
   @Override
   public String tileOutput(Rendition rendition, int frameRate, String file) {
+    String effort =
+        group == 1 ? EARLIER_TILES : rendition.thorough() ? THOROUGH_TILES : QUICK_TILES;
     return "-maxrate %1$s -bufsize %1$s ".formatted(8 * rendition.maxTileBytes())
-        + output(group == 1 ? EARLIER_TILES : TILES, group, rendition.crf(), frameRate, file);
+        + output(effort, group, rendition.crf(), frameRate, file);
   }
 
   @Override

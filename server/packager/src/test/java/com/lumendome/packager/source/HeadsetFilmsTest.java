@@ -9,13 +9,13 @@ import com.lumendome.media.Chunks;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoCodec;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.origin.publishing.Publisher;
 import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.ffmpeg.TestFilms;
-import com.lumendome.media.VideoFormat;
-import com.lumendome.media.frames.TileFrames;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -160,7 +160,8 @@ class HeadsetFilmsTest {
   }
 
   /** The mean luma of so many blocks of each frame. */
-  private byte[] decode(ShowFolder show, int level, List<ByteBuffer> clips, String blocks) throws IOException {
+  private byte[] decode(ShowFolder show, int level, List<ByteBuffer> clips, String blocks)
+      throws IOException {
     VideoFormat format = show.readManifest().video();
     try (OutputStream out = Files.newOutputStream(folder.resolve("clips"))) {
       for (ByteBuffer frame :
