@@ -183,3 +183,11 @@ The outside cases were not all played on 0.7.0, so more of them may need a copy.
 | Old | Successor | Verdict |
 |---|---|---|
 | `HeldCopiesTest.aShowOnSaleIsNotCheckedAtAStartAndAChmodOrALostFileStopsNoSale` | `aShowOnSaleIsNotCheckedAtAStartOrAfterAChmod`, `aShowThatLosesSharpTilesIsNamedAndSoldAlsoAfterAChmodAndAStart` | Split in two. A lost file now causes a check, on purpose, so only a sound show is held to one check. The patrol's steps are not counted |
+
+## The short tick and the heap
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `SeatRushTest.fourHundredViewersEnterTheAuctionOverFourClearings` | `fourHundredViewersEnterTheAuctionOverATenthOfASecond` | As strict: 100 in each long tick, and 50 in each short one |
+| `EdgeMemoryTest.theHeapFollowsTheAudienceAndItsIndexes` | `theUsualHeapFollowsTheAudienceAndLeavesRoomToGrow` | It tested the deleted `HeapTarget`. The limit of the heap is still asserted |
+| `EdgeMemoryTest.aFullSizeEdgeWithAMachineOfItsOwnTouchesItsWholeHeapBeforeViewersCome` | `aFullSizeEdgeWithAMachineOfItsOwnTouchesItsUsualHeapBeforeViewersCome` | As strict: the same three cases, with exact sizes |

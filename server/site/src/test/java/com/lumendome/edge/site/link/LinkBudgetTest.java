@@ -1,11 +1,12 @@
 package com.lumendome.edge.site.link;
 
-import static com.lumendome.edge.site.link.LinkBudget.TICK_US;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkBudgetTest {
   @Test
@@ -26,14 +27,17 @@ class LinkBudgetTest {
     assertThat(running.left()).isEqualTo(bytes - 1_000);
   }
 
-  @Test
-  void aSiteWhoseTicksAreOftenLateLosesNoneOfItsLink() {
-    LinkBudget budget = new LinkBudget(1e9, new TickLength(10));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2_000})
+  void aSiteWhoseTicksAreOftenLateLosesNoneOfItsLink(int capacity) {
+    TickLength length = new TickLength(capacity);
+    long tickUs = length.us();
+    LinkBudget budget = new LinkBudget(1e9, length);
     SplittableRandom random = new SplittableRandom(1);
     for (int tick = 0; tick < 400; tick++) {
-      long lateUs = random.nextLong(10_000);
+      long lateUs = random.nextLong(tickUs * 2 / 5);
 
-      assertThat(budget.open(tick * TICK_US, tick * TICK_US + lateUs)).isTrue();
+      assertThat(budget.open(tick * tickUs, tick * tickUs + lateUs)).isTrue();
 
       budget.lead.tickTook(lateUs + 8_000);
       if (tick > 20) {
@@ -42,22 +46,25 @@ class LinkBudgetTest {
     }
   }
 
-  @Test
-  void theWholeLinkIsBookedAgainSoonAfterAnyTwoLateCalls() {
-    for (long firstLateUs = 0; firstLateUs < TICK_US; firstLateUs += 500) {
-      for (long secondLateUs = 0; secondLateUs < TICK_US; secondLateUs += 500) {
-        LinkBudget budget = new LinkBudget(1e9, new TickLength(10));
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2_000})
+  void theWholeLinkIsBookedAgainSoonAfterAnyTwoLateCalls(int capacity) {
+    TickLength length = new TickLength(capacity);
+    long tickUs = length.us();
+    for (long firstLateUs = 0; firstLateUs < tickUs; firstLateUs += 500) {
+      for (long secondLateUs = 0; secondLateUs < tickUs; secondLateUs += 500) {
+        LinkBudget budget = new LinkBudget(1e9, length);
         budget.open(0, 0);
-        budget.open(0, TICK_US + firstLateUs);
-        budget.open(0, 2 * TICK_US + secondLateUs);
+        budget.open(0, tickUs + firstLateUs);
+        budget.open(0, 2 * tickUs + secondLateUs);
         for (int tick = 3; tick < 7; tick++) {
-          budget.open(0, tick * TICK_US);
+          budget.open(0, tick * tickUs);
         }
 
-        assertThat(budget.open(0, 7 * TICK_US)).isTrue();
+        assertThat(budget.open(0, 7 * tickUs)).isTrue();
         assertThat(budget.untilUs() - budget.fromUs())
             .as("after calls %d and %d us late", firstLateUs, secondLateUs)
-            .isEqualTo(TICK_US);
+            .isEqualTo(tickUs);
       }
     }
   }

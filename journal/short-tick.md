@@ -1,0 +1,41 @@
+# A short tick for large sites
+
+**Problem.** A turn of the head must be answered within 100 ms, and full sites [missed that](bugs/slow-regrants.md) in most runs. The aim was no regrant over 100 ms, a p99 under 35, and no clearing over 25.
+
+**The floor.** A bid waits for the next tick, which is up to 25 ms, and its answer then waits behind the last burst on the viewer's own link. One base layer takes 48 ms at 25 Mbps. So the simulator, which has no pauses and no late crowd, already had a p99 of 35 ms.
+
+**Decision.** A site with a `capacity` of 500 or more ticks every 12.5 ms. Its bursts of sharp tiles take 12.5 ms of a viewer's link, and those of base layer 22.5 ms, unless the viewer is behind or its link is slow. While the site is short of CPU it keeps the tick, and sends the long bursts again.
+
+## Each step by itself
+
+These are simulated: 500 viewers of one showing on four cores, 10 to 50 ms away, for 26 s with seed 7301. Packet by packet, no p99 differs by over 1 ms.
+
+| Tick, ms | Sharp burst, ms | Due base layer, ms | Regrant p50 | p99 | Longest | Cores | `worst5_db` |
+|---|---|---|---|---|---|---|---|
+| 25 | 25 | 100 | 18.4 | 35.1 | 59 | 0.62 | 35.98 |
+| 12.5 | 25 | 100 | 11.3 | 26.6 | 43 | 0.63 | 36.00 |
+| 12.5 | 12.5 | 100 | 11.3 | 21.1 | 45 | 0.67 | 36.00 |
+| **12.5** | **12.5** | **22.5** | 11.3 | 20.4 | 29 | 0.67 | 36.00 |
+| 8.3 | 8.3 | 15 | 9.0 | 15.7 | 23 | 0.73 | 36.01 |
+
+The tick moves the median, the sharp burst the p99, and the base layer the longest wait. The picture does not change. A third of a tick was not taken: a large site's clearing takes 4 to 5 ms at the median, and the p99 is already under the aim.
+
+The simulator overstates what a burst costs. On real processes with 2,000 near viewers, short bursts made 14,500 writes a second against 9,700, and the network threads took 1.69 cores against 1.70. Less the crowd's lateness, the p99 was 24 ms against 26, and the longest 42 against 54. That is one run each.
+
+## What lost
+
+| Option | Why not |
+|---|---|
+| The short tick at every site | A small site answers in time anyway, and an idle edge's CPU is mostly ticks. The least `link_mbps` would double, since a tick must hold a segment's head |
+| Go back to the long tick while CPU is short | It was built first. The median was 18 to 28 ms in nine runs, against 24 to 32 with no short tick. Those runs were short of cores, and a site that is short for a moment saves CPU for 5 s, so most ticks were probably long. The second row above keeps the early answer for 2% of the CPU |
+| Clear a turning viewer at once, at the standing price | Not built. A tick's bytes are all sold when it opens, so such a sale needs a reserve, which is wasted in calm seconds and too small in a firework. It would then send a beat with no tile, which improves the measure and not the picture. The second row above has its aim, an early answer with no more bursts |
+| Wait less for the disk | A probe had found the disk's part to have a p99 of 2 ms. To give up sooner would again send the beat without its tiles, and on a slow disk every turn would lose its reads. The patience stays at 50 ms |
+| A collector that hardly pauses | See [the edge's heap](edge-heap.md) |
+
+## Constants that counted ticks
+
+The governor's memory and its allowance for a pause, the drain's pace, the seats won in a tick, the agenda's wheel and the meter's second are now times. The cache keeps its own tick of 25 ms. What is a margin for the network, such as when a burst counts as overdue, stays at two long ticks.
+
+A site of under 500 viewers has the same constants as before. Random schedules have only such sites, so 100 from seed 4,100,000,000 were also played with the short tick forced on. All passed, with either tick.
+
+**Tests.** `ShortTickTest`, `LinkBudgetTest`, `SeatRushTest` and `LargeSiteStoriesTest`.
