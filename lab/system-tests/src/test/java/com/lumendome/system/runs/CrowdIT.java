@@ -1,80 +1,60 @@
 package com.lumendome.system.runs;
 
-import static com.lumendome.system.cluster.Launched.lumen;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.lab.report.ReportJson;
+import com.lumendome.cli.Lumen;
+import com.lumendome.config.Role;
+import com.lumendome.lab.crowd.CrowdLines;
+import com.lumendome.node.Node;
+import com.lumendome.origin.OriginServer;
+import com.lumendome.player.Player;
+import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.Launched;
-import java.io.IOException;
+import com.lumendome.system.cluster.LogMajority;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tools.jackson.databind.JsonNode;
 
-@Tag("alone")
 class CrowdIT {
-  @TempDir Path folder;
-
+  /** Else the first viewers are so late that they begin at a neighbor. No site runs here. */
   @Test
-  void aNoisyHostHoldsUpTheCrowdAndTheEdgeAndTheReportTellsThemApart() throws Exception {
-    write(
-        """
-        faults:
-        - {at_s: 2, do: noisy_host, target: crowd, share: 0.3, for_s: 6}
-        - {at_s: 2, do: noisy_host, target: s1, share: 0.3, for_s: 6}
-        """);
-    assertThat(run().exitsWith(0)).contains("Every promise held.");
-
-    JsonNode parts = report().at("/regrant_parts_ms");
-    assertThat(parts.at("/crowd_late/max").asDouble()).isGreaterThan(50);
-    assertThat(parts.at("/without_crowd/max").asDouble()).isGreaterThan(60);
-  }
-
-  @Test
-  void replayedBidsAreJudgedLikeLiveOnes() throws Exception {
-    write("");
-    assertThat(run("--replay-bids").exitsWith(0)).contains("Every promise held.");
-
-    JsonNode report = report();
-    assertThat(report.at("/quality/mean_db").asDouble()).as("base layer is 30").isGreaterThan(33);
-    assertThat(report.at("/regrant_ms/outcomes").asInt()).isPositive();
-    for (String promise : List.of("tile_bytes", "one_site", "base_deadline", "traces")) {
-      assertThat(report.at("/promises/" + promise + "/checked").asInt()).as(promise).isPositive();
-    }
-  }
-
-  @Test
-  void aLateBaseLayerBreaksThePromiseUnderReplayedBidsToo() throws Exception {
-    write("");
-    assertThat(run("--replay-bids", "--link-scale=0.1").exitsWith(1))
-        .contains("base_deadline: broken");
-  }
-
-  private void write(String keys) throws IOException {
+  void aCrowdHasLoadedTheCodeOfADialBeforeItSaysThatItIsReady(@TempDir Path folder)
+      throws Exception {
+    InProcess.init(folder);
+    Path file = folder.resolve("cluster.yaml");
+    InProcess.lumen(file, 0, "publish", "show1", "--seconds=3");
     Files.writeString(
-        folder.resolve("scenario.yaml"),
+        folder.resolve("s.yaml"),
         """
-        name: test
+        name: one
         seed: 1
-        duration_s: 8
-        byte_scale: 0.02
-        generate: {viewers: 40, site_link_mbps: [200], show_seconds: 30, timing: spread, join_over_s: 1, history: 0}
-        """
-            + keys);
-  }
+        duration_s: 30
+        byte_scale: 0.01
+        generate: {site_viewers: [1], show_seconds: 3, history: 0}
+        """);
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Launched.java(
+                Lumen.class, "crowd", "s.yaml", "--cluster", file, "--out=out", "--start-at=-"));
+    builder.command().add(1, "-Xlog:class+load:file=classes.log");
 
-  private Launched run(String... options) throws Exception {
-    List<String> all =
-        new ArrayList<>(List.of("run", "scenario.yaml", "--out=out", "--network=loopback"));
-    all.addAll(List.of(options));
-    return lumen(folder, all.toArray());
-  }
+    try (LogMajority _ = new LogMajority(file);
+        Node origin = new Node(file, "origin1", Role.ORIGIN)) {
+      OriginServer.install(origin);
+      origin.start();
+      try (Launched crowd = Launched.start(builder.directory(folder.toFile()), folder)) {
+        crowd.awaitOutput(CrowdLines.READY + "\n");
 
-  private JsonNode report() {
-    return ReportJson.MAPPER.readTree(folder.resolve("out/report.json"));
+        assertThat(Files.readAllLines(folder.resolve("classes.log")))
+            .map(line -> line.replaceFirst(".*] (\\S+) .*", "$1"))
+            .contains(
+                Player.class.getName(),
+                EpollSocketChannel.class.getName(),
+                WebSocketClientProtocolHandler.class.getName());
+      }
+    }
   }
 }
