@@ -45,7 +45,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   /** S3 gives a prefix 5,500 reads a second. At 100 ms each, these are 5,120. */
   private static final int READS_AT_ONCE = 512;
 
-  private static final int SPANS_AT_ONCE = 16;
+  private static final int RUNS_AT_ONCE = 16;
 
   /** So many names fill a page of a listing. */
   static final int PAGE = 1_000;
@@ -187,8 +187,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
 
   @Override
   public void read(List<Span> spans, ByteBuffer out) throws IOException {
-    List<Span> wanted = spans.stream().filter(span -> span.length() > 0).toList();
-    SideBySide.map(wanted, SPANS_AT_ONCE, this::read).forEach(out::put);
+    SideBySide.map(SpanRun.of(spans), RUNS_AT_ONCE, this::read).forEach(out::put);
   }
 
   /** The store refuses bytes that were damaged on the way. */
@@ -320,14 +319,11 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
     s3.close();
   }
 
-  private byte[] read(Span span) throws IOException {
-    String range = "bytes=" + span.offset() + "-" + (span.offset() + span.length() - 1);
-    try (ReadableByteChannel body = open(span.path(), range).bytes()) {
-      byte[] bytes = new byte[span.length()];
-      new DataInputStream(Channels.newInputStream(body)).readFully(bytes);
-      return bytes;
+  private byte[] read(SpanRun run) throws IOException {
+    try (ReadableByteChannel body = open(run.path(), run.range()).bytes()) {
+      return run.cutFrom(Channels.newInputStream(body));
     } catch (HttpError outside) {
-      throw new EOFException(span.path() + " is too short");
+      throw new EOFException(run.path() + " is too short");
     }
   }
 
