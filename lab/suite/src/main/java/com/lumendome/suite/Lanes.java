@@ -25,24 +25,24 @@ import java.util.function.Consumer;
 final class Lanes {
   private record Lane(Job job, List<Integer> cores, Process process, long startNs) {}
 
-  private final Host host;
+  private final TestHost host;
   private final int patienceS;
   private final Set<Lane> running = ConcurrentHashMap.newKeySet();
   private final BlockingQueue<Lane> ended = new LinkedBlockingQueue<>();
 
   /** A job is taken to hang {@code patienceS} after three times its expected length. */
-  Lanes(Host host, int patienceS) {
+  Lanes(TestHost host, int patienceS) {
     this.host = host;
     this.patienceS = patienceS;
   }
 
   /** Runs every job, whatever becomes of the others. */
-  List<Outcome> run(List<Job> jobs, Consumer<Outcome> progress)
+  List<JobResult> run(List<Job> jobs, Consumer<JobResult> progress)
       throws IOException, InterruptedException {
     Queue<Job> waiting =
         new ArrayDeque<>(jobs.stream().sorted(comparingDouble(Job::seconds).reversed()).toList());
     TreeSet<Integer> free = new TreeSet<>(host.cores());
-    List<Outcome> outcomes = new ArrayList<>();
+    List<JobResult> outcomes = new ArrayList<>();
     while (outcomes.size() < jobs.size()) {
       while (!waiting.isEmpty() && width(waiting.element()) <= free.size()) {
         Job job = waiting.remove();
@@ -55,7 +55,7 @@ final class Lanes {
       free.addAll(lane.cores());
       double seconds = (System.nanoTime() - lane.startNs()) / 1e9;
       outcomes.add(
-          Outcome.read(
+          JobResult.read(
               lane.job(), lane.process().exitValue(), seconds, seconds >= limitS(lane.job())));
       progress.accept(outcomes.getLast());
     }

@@ -65,7 +65,7 @@ public final class Suite implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     Path output = Files.createDirectories(root.resolve("target/tests"));
     List<Job> jobs = plan(output);
-    Host host = Host.measure();
+    TestHost host = TestHost.measure();
     out.printf(
         "%d jobs on %d cores, %s. Logs are in %s.%n",
         jobs.size(),
@@ -75,7 +75,7 @@ public final class Suite implements Callable<Integer> {
 
     Lanes lanes = new Lanes(host, patienceS);
     Runtime.getRuntime().addShutdownHook(new Thread(lanes::stop));
-    List<Outcome> outcomes =
+    List<JobResult> outcomes =
         lanes.run(
             jobs,
             outcome ->
@@ -84,13 +84,13 @@ public final class Suite implements Callable<Integer> {
                     outcome.failed() ? "FAILED" : "ok",
                     outcome.seconds(),
                     outcome.job().output().getFileName()));
-    Timings.write(outcomes, output.resolve("timings.txt"));
-    return Summary.print(outcomes, ci, out) ? 0 : 1;
+    JobTimings.write(outcomes, output.resolve("timings.txt"));
+    return SuiteSummary.print(outcomes, ci, out) ? 0 : 1;
   }
 
   private List<Job> plan(Path output) throws IOException {
-    Timings timings = new Timings(Files.readAllLines(root.resolve("lab/suite/timings.txt")));
-    Planner planner = new Planner(root, output, timings, javaOptions());
+    JobTimings timings = new JobTimings(Files.readAllLines(root.resolve("lab/suite/timings.txt")));
+    JobPlanner planner = new JobPlanner(root, output, timings, javaOptions());
     List<Job> jobs = new ArrayList<>();
     Set<String> unmatched = new LinkedHashSet<>(names);
     for (String folder : modules) {

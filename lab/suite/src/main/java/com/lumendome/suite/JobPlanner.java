@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Turns tests and linters into jobs, and says how many cores each gets. */
-final class Planner {
+final class JobPlanner {
   /** A longer class is split, so that no lane is still busy when the others have finished. */
   private static final double LONGEST_PART_S = 90;
 
@@ -28,11 +28,11 @@ final class Planner {
 
   private final Path root;
   private final Path output;
-  private final Timings timings;
+  private final JobTimings timings;
   private final List<String> javaOptions;
   private int planned;
 
-  Planner(Path root, Path output, Timings timings, List<String> javaOptions) {
+  JobPlanner(Path root, Path output, JobTimings timings, List<String> javaOptions) {
     this.root = root;
     this.output = output;
     this.timings = timings;

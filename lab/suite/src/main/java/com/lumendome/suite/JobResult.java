@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** What became of a job. It passed only if it ended well and accounted for each of its tests. */
-record Outcome(Job job, double seconds, List<TestResult> results) {
+record JobResult(Job job, double seconds, List<TestResult> results) {
   private static final int LAST_LINES = 40;
 
-  static Outcome read(Job job, int status, double seconds, boolean timedOut) throws IOException {
+  static JobResult read(Job job, int status, double seconds, boolean timedOut) throws IOException {
     List<TestResult> results = new ArrayList<>(TestResult.readAll(job.output()));
     if (timedOut || (status != 0 && !anyFailed(results))) {
       String end = timedOut ? "timed out" : "ended with status " + status;
@@ -25,7 +25,7 @@ record Outcome(Job job, double seconds, List<TestResult> results) {
         results.add(TestResult.failure(test.name(), "has no result"));
       }
     }
-    return new Outcome(job, seconds, results);
+    return new JobResult(job, seconds, results);
   }
 
   boolean failed() {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  *
  * @param ownNetwork a command that runs its arguments in a new network; empty if that is refused
  */
-record Host(List<Integer> cores, List<String> ownNetwork) {
+record TestHost(List<Integer> cores, List<String> ownNetwork) {
   /** A lane of two cores may hold a cluster of ten JVMs. */
   private static final long BYTES_PER_CORE = 2L << 30;
 
@@ -36,12 +36,12 @@ record Host(List<Integer> cores, List<String> ownNetwork) {
       ip link set nowhere up
       """;
 
-  static Host measure() throws IOException, InterruptedException {
+  static TestHost measure() throws IOException, InterruptedException {
     long memory =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     // A container's quota may allow fewer cores than the process can run on.
     int usable = Runtime.getRuntime().availableProcessors();
-    return new Host(
+    return new TestHost(
         allowedCores().limit(Math.min(usable, Math.max(2, memory / BYTES_PER_CORE))).toList(),
         newNetwork());
   }

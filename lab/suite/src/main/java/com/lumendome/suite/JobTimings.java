@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** How long the slower methods took. It decides only their order and how classes are split. */
-final class Timings {
+final class JobTimings {
   /** Quicker methods are not listed, unless they start processes. */
   private static final double LISTED_FROM_S = 2;
 
@@ -19,7 +19,7 @@ final class Timings {
   private final Map<String, Long> seconds = new TreeMap<>();
 
   /** Each line names a method, or a class for its set-up, and then gives the seconds. */
-  Timings(List<String> lines) {
+  JobTimings(List<String> lines) {
     for (String line : lines) {
       String[] words = line.split(" ", 2);
       seconds.put(words[0], Long.valueOf(words[1]));
@@ -39,9 +39,9 @@ final class Timings {
     return seconds.getOrDefault(test.type().getSimpleName(), 0L);
   }
 
-  static void write(List<Outcome> outcomes, Path file) throws IOException {
+  static void write(List<JobResult> outcomes, Path file) throws IOException {
     Map<String, Long> measured = new TreeMap<>();
-    for (Outcome outcome : outcomes) {
+    for (JobResult outcome : outcomes) {
       double restS = outcome.seconds();
       for (TestMethod test : outcome.job().tests()) {
         double methodS = outcome.secondsOf(test);

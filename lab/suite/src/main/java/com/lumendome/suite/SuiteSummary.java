@@ -9,18 +9,18 @@ import java.util.List;
 import java.util.Map;
 
 /** Prints the end of a run: the slowest classes, each skip and failure, and the counts. */
-final class Summary {
+final class SuiteSummary {
   private static final int SLOWEST = 15;
   private static final int REASON_LINES = 60;
   private static final String OTHERS_FRAME = "\\s+at (?!com[.]lumendome).*";
 
-  private Summary() {}
+  private SuiteSummary() {}
 
   /** Returns whether the run passed. */
-  static boolean print(List<Outcome> outcomes, boolean skipsFail, PrintWriter out) {
+  static boolean print(List<JobResult> outcomes, boolean skipsFail, PrintWriter out) {
     out.println("\nThe slowest classes, with all their parts:");
     outcomes.stream()
-        .collect(groupingBy(outcome -> outcome.job().name(), summingDouble(Outcome::seconds)))
+        .collect(groupingBy(outcome -> outcome.job().name(), summingDouble(JobResult::seconds)))
         .entrySet()
         .stream()
         .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
@@ -31,7 +31,7 @@ final class Summary {
     int passed = 0;
     int skipped = 0;
     int failed = 0;
-    for (Outcome outcome : outcomes) {
+    for (JobResult outcome : outcomes) {
       for (TestResult result : outcome.results()) {
         if (result.verdict() == Verdict.PASSED) {
           passed++;
