@@ -1,5 +1,7 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.media.Bitrates;
+import com.lumendome.testing.KnownBug;
 import static com.lumendome.protocol.Hello.Need.DISPLACED;
 import static com.lumendome.protocol.Hello.Need.NEWCOMER;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,6 +90,28 @@ class PartedMachinesTest {
     run(375);
 
     assertThat(admitted(other, "new", 20, NEWCOMER)).isEqualTo(10);
+  }
+
+  @KnownBug(journal = "parted-restart-doubles-audience", failsWith = "past what survives")
+  @Test
+  void whatItTookWhileCutOffLeavesOnceItIsHeard() {
+    restartUnhearing();
+    other.registrarUp = false;
+    run(1_000);
+    int most = Thresholds.of(HALF).mostViewers(Bitrates.FULL_SIZE, false);
+    List<SiteRig.Viewer> taken =
+        IntStream.range(0, 2 * most)
+            .mapToObj(n -> other.new Viewer("late" + n, other.nowUs, Need.LAST_RESORT))
+            .toList();
+
+    other.registrarUp = true;
+    otherHears = true;
+    survivorHears = true;
+    run(3_000);
+
+    assertThat(taken.stream().filter(it -> !it.closed).count())
+        .as("viewers past what survives")
+        .isLessThanOrEqualTo(most);
   }
 
   private void restartUnhearing() {
