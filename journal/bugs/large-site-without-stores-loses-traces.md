@@ -6,6 +6,6 @@
 
 **Cause.** A round took the four nearest sites, and siblings are the nearest.
 
-**Fix.** A round takes the nearest and the farthest in turn.
+**Fix.** A round spreads its four dials over the whole list, and the next begins one further on. A first fix took both ends of the list; a second reader saw that failed sites are last in it.
 
 **Test.** `UploadRouteTest.orTheFarthestIfManyNearOnesCannot`.

@@ -1,5 +1,7 @@
 package com.lumendome.tickets;
 
+import java.util.Optional;
+import com.lumendome.control.LogUnavailableException;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
@@ -13,15 +15,21 @@ import java.util.Objects;
 public final class RegistrarsTime {
   private RegistrarsTime() {}
 
-  /** Without the registrars it is this machine's, but then no change can be committed. */
+  /** Call it once the log has been read. It waits long only if the quick answers are too few. */
   public static Instant now(ClusterFile cluster) {
-    try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(1))) {
+    return ask(cluster, Duration.ofSeconds(1))
+        .or(() -> ask(cluster, Duration.ofSeconds(10)))
+        .orElseThrow(() -> new LogUnavailableException("the registrars do not tell the time"));
+  }
+
+  private static Optional<Instant> ask(ClusterFile cluster, Duration patience) {
+    try (OperatorClient client = new OperatorClient(cluster, patience)) {
       List<Long> leadsMs =
           NodePoll.ask(cluster.registrarGroups().getFirst(), id -> leadMs(client, id)).stream()
               .map(NodePoll.Answer::value)
               .filter(Objects::nonNull)
               .toList();
-      return Instant.now().plusMillis(SteadyClock.middle(leadsMs, 0).orElse(0));
+      return SteadyClock.middle(leadsMs, 0).stream().mapToObj(Instant.now()::plusMillis).findAny();
     }
   }
 

@@ -1,5 +1,6 @@
 package com.lumendome.player.report;
 
+import java.util.ArrayList;
 import com.lumendome.media.Digest;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.connection.Connections;
@@ -53,6 +54,7 @@ public final class UploadRoute {
   private long leaveAtUs = Long.MAX_VALUE;
   private long dialFromUs = Long.MIN_VALUE;
   private long restUs = FIRST_REST_US;
+  private int rounds;
   private boolean deferred;
   private boolean last;
 
@@ -67,7 +69,7 @@ public final class UploadRoute {
   /** For a superseded player, whose connections are closed. Each site gets one more turn. */
   public void lastRound(long nowUs) {
     last = true;
-    tryBothEndsOf(sites.apply(nowUs));
+    tryAcross(sites.apply(nowUs));
     tick(null, List.of(), nowUs);
   }
 
@@ -154,7 +156,7 @@ public final class UploadRoute {
       if (nowUs >= dialFromUs) {
         dialFromUs = nowUs + restUs;
         restUs *= 2;
-        tryBothEndsOf(sites.apply(nowUs).filter(address -> !isOpenTo(address, open)));
+        tryAcross(sites.apply(nowUs).filter(address -> !isOpenTo(address, open)));
       }
     }
     site = untried.poll();
@@ -167,13 +169,19 @@ public final class UploadRoute {
     uploader.resendAll();
   }
 
-  /** The nearest sites save soonest, but may share what keeps the playing one from the stores. */
-  private void tryBothEndsOf(Stream<String> nearestFirst) {
-    ArrayDeque<String> left = new ArrayDeque<>();
-    nearestFirst.distinct().forEach(left::add);
-    for (int dial = 0; dial < MOST_DIALS && !left.isEmpty(); dial++) {
-      untried.add(dial % 2 == 0 ? left.removeFirst() : left.removeLast());
+  /**
+   * The nearest sites may share what keeps the playing one from the stores, and the last may have
+   * failed. So a round spreads over the whole list, and each begins one further on.
+   */
+  private void tryAcross(Stream<String> bestFirst) {
+    List<String> all = new ArrayList<>();
+    bestFirst.distinct().forEach(all::add);
+    int dials = Math.min(MOST_DIALS, all.size());
+    for (int dial = 0; dial < dials; dial++) {
+      int place = dial * (all.size() - 1) / Math.max(1, dials - 1);
+      untried.add(all.get((place + (all.size() > dials ? rounds : 0)) % all.size()));
     }
+    rounds++;
   }
 
   private static boolean isOpenTo(String address, List<SiteConnection> open) {

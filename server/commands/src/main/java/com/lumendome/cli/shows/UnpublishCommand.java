@@ -1,5 +1,6 @@
 package com.lumendome.cli.shows;
 
+import java.util.function.Supplier;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -69,7 +70,7 @@ public final class UnpublishCommand implements Callable<Integer> {
           CompletableFuture.supplyAsync(
               () -> new OriginClient(cluster, quick).look(show), Thread::startVirtualThread);
       CatalogueClient.Done done =
-          commit(new CatalogueClient(log), looking, RegistrarsTime.now(cluster));
+          commit(new CatalogueClient(log), looking, () -> RegistrarsTime.now(cluster));
       OriginClient.Sightings look = looking.join();
       // Begun before the removal is awaited, since a publish that begins during it is no leftover.
       CompletableFuture<DiscardedDrafts> drafts =
@@ -100,7 +101,7 @@ public final class UnpublishCommand implements Callable<Integer> {
   }
 
   private CatalogueClient.Done commit(
-      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking, Instant now) {
+      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking, Supplier<Instant> now) {
     boolean prompt =
         looking
             .thenApply(_ -> true)
@@ -109,19 +110,19 @@ public final class UnpublishCommand implements Callable<Integer> {
     CatalogueClient.Done early = null;
     if (!prompt) {
       Takedown known = plan(catalogue);
-      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of(), now)) : null;
+      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of(), now.get())) : null;
     }
     List<UnfinishedShow> remnants = looking.join().remnants();
     Takedown rest = plan(catalogue);
     if (early == null) {
-      return catalogue.commit(rest.change(remnants, now));
+      return catalogue.commit(rest.change(remnants, now.get()));
     }
     // It came from a slow origin's look, or from another publish, which must not be undone.
     publishedMeanwhile = rest.hasVersionOnSale();
     if (publishedMeanwhile || remnants.stream().noneMatch(rest::concerns)) {
       return early;
     }
-    CatalogueClient.Done late = catalogue.commit(rest.change(remnants, now));
+    CatalogueClient.Done late = catalogue.commit(rest.change(remnants, now.get()));
     Map<String, ShowEntry> both = new LinkedHashMap<>();
     Stream.concat(early.entries().stream(), late.entries().stream())
         .forEach(entry -> both.put(entry.id(), entry));

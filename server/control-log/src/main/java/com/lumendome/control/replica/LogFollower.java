@@ -98,6 +98,16 @@ public final class LogFollower extends LogReplica {
   @Override
   public void start() {
     seek();
+    knock();
+  }
+
+  /** See {@link Strays}. */
+  private void knock() {
+    if (via.isEmpty()) {
+      LogCall.Knock word = new LogCall.Knock(self, state.at());
+      host.members().forEach(member -> host.ask(member, LogCall.KNOCK, word, READ_MS));
+    }
+    host.after(Strays.KNOCK_MS, this::knock);
   }
 
   @Override
@@ -152,8 +162,6 @@ public final class LogFollower extends LogReplica {
   private void seek() {
     List<String> sources = new ArrayList<>(host.members());
     Collections.rotate(sources, host.random().nextInt(sources.size()));
-    sources.forEach(
-        member -> host.ask(member, LogCall.KNOCK, new LogCall.Knock(self, state.at()), READ_MS));
     sources.addAll(relays.get());
     tryEach(sources.iterator(), new AtomicBoolean());
   }

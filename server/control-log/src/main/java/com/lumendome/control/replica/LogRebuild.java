@@ -199,7 +199,8 @@ final class LogRebuild {
           "start %s first, with an empty folder if need be"
               .formatted(String.join(" or ", all.silentOf(host.members()))));
     }
-    List<String> unheard = all.unheard(host);
+    List<String> unheard = new ArrayList<>(all.unheard(host));
+    unheard.addAll(member.strays.aheadOf(all.of(all.best()).last()));
     if (!unheard.isEmpty() && !asked.skipSilent()) {
       throw new LogUnavailableException(
           String.join(", ", unheard)

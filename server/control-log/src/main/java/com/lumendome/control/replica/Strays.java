@@ -15,18 +15,19 @@ import java.util.TreeMap;
  * nodes that were added since the backup, and may alone hold its later changes.
  */
 final class Strays {
-  /** A follower that has no source knocks about once a second. */
-  private static final int LISTEN_MS = 1_500;
+  /** How often a follower knocks while it has no source. */
+  static final int KNOCK_MS = 500;
+
+  private static final int LISTEN_MS = 2 * KNOCK_MS + 200;
 
   private static final int MOST = 1_000;
 
   private final LogHost host;
-  private final long startedMs;
   private final Map<String, LogPosition> ends = new TreeMap<>();
+  private long listensUntilMs = Long.MAX_VALUE;
 
   Strays(LogHost host) {
     this.host = host;
-    startedMs = host.nowMs();
     host.serve(LogCall.KNOCK, knock -> completedFuture(note(knock)));
   }
 
@@ -37,8 +38,10 @@ final class Strays {
     return true;
   }
 
+  /** The time runs from the first call, when every node on the map has answered. */
   boolean hasListened() {
-    return host.nowMs() - startedMs >= LISTEN_MS;
+    listensUntilMs = Math.min(listensUntilMs, host.nowMs() + LISTEN_MS);
+    return host.nowMs() >= listensUntilMs;
   }
 
   /** Those with a later copy of this log. A node that was removed has an earlier one. */

@@ -1,5 +1,6 @@
 package com.lumendome.tickets.stories;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.lumendome.control.replica.LogWorld.ALL;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -103,6 +104,7 @@ class HandBackStoriesTest {
 
     world.assertLogIsDown();
     assertThat(world.log("r1").health().trouble()).contains("its map lacks s1");
+    assertThatThrownBy(() -> world.rebuild(new LogCall.Rebuild(null, false))).hasMessageContaining("s1 did not answer");
 
     world.rebuild(SKIP_SILENT);
     world.offTheMap.clear();

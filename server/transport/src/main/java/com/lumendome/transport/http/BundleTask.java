@@ -1,5 +1,6 @@
 package com.lumendome.transport.http;
 
+import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -91,7 +92,10 @@ final class BundleTask implements Executor {
   private void flush() {
     if (!unwritten.isEmpty()) {
       ByteBuf all = Unpooled.wrappedBuffer(unwritten.size(), unwritten.toArray(ByteBuf[]::new));
-      lastWrite = channel.writeAndFlush(new DefaultHttpContent(all));
+      ChannelPromise written = channel.newPromise();
+      // Queued even from the channel's own thread, where it would overtake an earlier write.
+      channel.eventLoop().execute(() -> channel.writeAndFlush(new DefaultHttpContent(all), written));
+      lastWrite = written;
       unwritten.clear();
       unwrittenBytes = 0;
     }
