@@ -74,6 +74,7 @@ the fix, what was tried in vain, and its test.
 | [Crowd](crowd.md) | Keep the crowd's own delays out of its measurements |
 | [Fleet at real size](fleet-at-real-size.md) | One command on each machine, with each crowd beside its site; and what 120 sites broke |
 | [Layout](layout.md) | Four folders, a server jar without the lab, and the node in nine layers |
+| [An origin's cost for a tile](origin-bundles.md) | A bundle is one task until it is slow, and one request to a bucket covers a pack's rows |
 | [Fleet](fleet.md) | Slowed clocks on one machine, and five runs on separate ones |
 | [Viewers' experience](viewers-experience.md) | The player scores its own view, every report is whole, and sites learn of deletes from the trace stores |
 | [Dashboard](dashboard.md) | The server asks the nodes, and the link holds a derived key |

@@ -6,7 +6,6 @@ import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.transport.http.ByteRange;
 import com.lumendome.transport.http.HttpError;
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

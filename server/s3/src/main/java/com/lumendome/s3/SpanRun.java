@@ -12,7 +12,7 @@ import java.util.List;
  * lie in several rows of a pack, and a request costs more than the bytes between two rows.
  */
 record SpanRun(List<Span> spans) {
-  /** The origin takes about as much CPU for so many bytes as for a request. */
+  /** By an estimate, the origin takes as much CPU for so many bytes as for a request. */
   static final int MOST_GAP_BYTES = 512 << 10;
 
   /** In the spans' order, without the empty ones. */

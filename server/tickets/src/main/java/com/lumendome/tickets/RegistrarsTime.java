@@ -1,8 +1,7 @@
 package com.lumendome.tickets;
 
-import java.util.Optional;
-import com.lumendome.control.LogUnavailableException;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.LogUnavailableException;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 
 /** The cluster's time, for a command whose change depends on it. Its own clock may be wrong. */
 public final class RegistrarsTime {

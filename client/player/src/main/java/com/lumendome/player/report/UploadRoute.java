@@ -1,6 +1,5 @@
 package com.lumendome.player.report;
 
-import java.util.ArrayList;
 import com.lumendome.media.Digest;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.connection.Connections;
@@ -10,6 +9,7 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

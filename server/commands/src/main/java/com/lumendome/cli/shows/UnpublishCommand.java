@@ -1,6 +1,5 @@
 package com.lumendome.cli.shows;
 
-import java.util.function.Supplier;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -101,7 +101,9 @@ public final class UnpublishCommand implements Callable<Integer> {
   }
 
   private CatalogueClient.Done commit(
-      CatalogueClient catalogue, CompletableFuture<OriginClient.Sightings> looking, Supplier<Instant> now) {
+      CatalogueClient catalogue,
+      CompletableFuture<OriginClient.Sightings> looking,
+      Supplier<Instant> now) {
     boolean prompt =
         looking
             .thenApply(_ -> true)
@@ -110,7 +112,8 @@ public final class UnpublishCommand implements Callable<Integer> {
     CatalogueClient.Done early = null;
     if (!prompt) {
       Takedown known = plan(catalogue);
-      early = known.hasVersionOnSale() ? catalogue.commit(known.change(List.of(), now.get())) : null;
+      early =
+          known.hasVersionOnSale() ? catalogue.commit(known.change(List.of(), now.get())) : null;
     }
     List<UnfinishedShow> remnants = looking.join().remnants();
     Takedown rest = plan(catalogue);

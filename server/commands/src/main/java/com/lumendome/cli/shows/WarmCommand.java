@@ -122,10 +122,10 @@ public final class WarmCommand implements Callable<Integer> {
           return ExitStatus.OK;
         }
         log.requirePastGate("warming");
-    Instant now = RegistrarsTime.now(cluster);
-    if (by != null && (by.toInstant().isBefore(now) || (at != null && by.isBefore(at)))) {
-      throw new BadInputException("--by: " + by + " is past, or before --at");
-    }
+        Instant now = RegistrarsTime.now(cluster);
+        if (by != null && (by.toInstant().isBefore(now) || (at != null && by.isBefore(at)))) {
+          throw new BadInputException("--by: " + by + " is past, or before --at");
+        }
         WarmOrder order = order(targets.toWarm(show), only.isEmpty() ? List.of() : specs, now);
         if (replace) {
           order = order.sparing(forecasts(cluster, sites, order).values());

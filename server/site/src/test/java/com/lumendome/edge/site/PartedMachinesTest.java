@@ -1,14 +1,14 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.media.Bitrates;
-import com.lumendome.testing.KnownBug;
 import static com.lumendome.protocol.Hello.Need.DISPLACED;
 import static com.lumendome.protocol.Hello.Need.NEWCOMER;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.link.MachineShare;
+import com.lumendome.media.Bitrates;
 import com.lumendome.protocol.Hello.Need;
+import com.lumendome.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

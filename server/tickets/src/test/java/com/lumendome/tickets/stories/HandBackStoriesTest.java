@@ -1,9 +1,9 @@
 package com.lumendome.tickets.stories;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static com.lumendome.control.replica.LogWorld.ALL;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LostChanges;
@@ -104,7 +104,8 @@ class HandBackStoriesTest {
 
     world.assertLogIsDown();
     assertThat(world.log("r1").health().trouble()).contains("its map lacks s1");
-    assertThatThrownBy(() -> world.rebuild(new LogCall.Rebuild(null, false))).hasMessageContaining("s1 did not answer");
+    assertThatThrownBy(() -> world.rebuild(new LogCall.Rebuild(null, false)))
+        .hasMessageContaining("s1 did not answer");
 
     world.rebuild(SKIP_SILENT);
     world.offTheMap.clear();

@@ -1,10 +1,10 @@
 package com.lumendome.transport.http;
 
-import io.netty.channel.ChannelPromise;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -94,7 +94,9 @@ final class BundleTask implements Executor {
       ByteBuf all = Unpooled.wrappedBuffer(unwritten.size(), unwritten.toArray(ByteBuf[]::new));
       ChannelPromise written = channel.newPromise();
       // Queued even from the channel's own thread, where it would overtake an earlier write.
-      channel.eventLoop().execute(() -> channel.writeAndFlush(new DefaultHttpContent(all), written));
+      channel
+          .eventLoop()
+          .execute(() -> channel.writeAndFlush(new DefaultHttpContent(all), written));
       lastWrite = written;
       unwritten.clear();
       unwrittenBytes = 0;
