@@ -28,12 +28,13 @@ record X264(int group) implements ClipEncoder {
    */
   private static final String TILES =
       "-preset medium -refs 1 -weightp 0 -weightb 0 -direct-pred spatial -b_strategy 0"
-          + " -b-pyramid normal -aq-mode 1 -aq-strength 0.3 -i_qfactor 0.833";
+          + " -b-pyramid normal -aq-mode 1 -aq-strength 0.3 -i_qfactor 0.833 -motion-est dia"
+          + " -cmp sad";
 
-  /** It needs a sixth fewer bytes than the next, and over twice the time. */
-  private static final String THOROUGH_TILES = TILES + " -subq 10 -trellis 2";
+  /** A -subq of 10 would save 2.4% more bytes, and make publishing a quarter slower. */
+  private static final String THOROUGH_TILES = TILES + " -subq 8 -trellis 2";
 
-  private static final String QUICK_TILES = TILES + " -subq 2 -trellis 0 -motion-est dia";
+  private static final String QUICK_TILES = TILES + " -subq 1 -trellis 0 -partitions i8x8,i4x4";
 
   private static final String EARLIER_TILES =
       "-preset superfast -trellis 1 -subq 4 -partitions p8x8,i8x8,i4x4 -refs 1 -weightp 0";
