@@ -38,10 +38,10 @@ export class MediaBuffer {
     return this.#segments.get(segment)?.tiles[tile];
   }
 
-  /** @param {number} segment the playhead's */
-  moveTo(segment) {
+  /** @param {number} segment the playhead's @param {number} gop the seconds of a GOP of the base layer, whose earlier ones a decoder may need */
+  moveTo(segment, gop = 1) {
     for (const held of this.#segments.keys()) {
-      if (held < segment || held > segment + KEPT_SEGMENTS) this.#segments.delete(held);
+      if (held <= segment - gop || held > segment + KEPT_SEGMENTS) this.#segments.delete(held);
     }
   }
 }

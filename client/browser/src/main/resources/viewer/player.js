@@ -134,7 +134,7 @@ export class Player {
     this.#tickedAtMs = nowMs;
     if (!this.#skipped) decide();
     this.playhead.advance(nowMs);
-    this.buffer.moveTo(this.playhead.segment);
+    this.buffer.moveTo(this.playhead.segment, this.video?.baseGop);
     if (this.status.pass !== this.#pass) this.renewals++;
     this.#pass = this.status.pass;
   }

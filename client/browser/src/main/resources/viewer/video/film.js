@@ -90,12 +90,13 @@ export class Film {
     return frames?.get(Math.max(...[...frames.keys()].filter(number => number <= this.#due)));
   }
 
-  /** What the worker lacks of this segment and the next. @param {number} first @param {number[]} tiles */
+  /** What the worker lacks of this segment and the next, and of the base layer that they may lean on. @param {number} first @param {number[]} tiles */
   #news(first, tiles) {
     const buffer = this.#buffer;
-    this.#sent = new Map([first, first + 1].map(segment => [segment, this.#sent.get(segment) ?? new Map()]));
+    const segments = Array.from({ length: this.#format.baseGop + 1 }, (_, back) => first + 1 - back).reverse();
+    this.#sent = new Map(segments.map(segment => [segment, this.#sent.get(segment) ?? new Map()]));
     return [...this.#sent].flatMap(([segment, sent]) =>
-      [BASE, ...tiles].flatMap(part => {
+      [BASE, ...(segment < first ? [] : tiles)].flatMap(part => {
         const bytes = part === BASE ? buffer.base(segment) : buffer.tile(segment, part);
         if (!bytes || sent.get(part) === bytes) return [];
         sent.set(part, bytes);

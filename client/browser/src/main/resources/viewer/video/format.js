@@ -3,7 +3,7 @@
 import { Reader } from '../bytes.js';
 
 /** @import { Bytes } from '../bytes.js' */
-/** @typedef {{line: string, codec: keyof typeof CODECS, eyes: number, frameRate: number, sound: boolean, widths: number[]}} VideoFormat the line is the manifest's; the widths are the whole sphere's, by level; two eyes lie one above the other in every picture */
+/** @typedef {{line: string, codec: keyof typeof CODECS, eyes: number, frameRate: number, sound: boolean, baseGop: number, widths: number[]}} VideoFormat the line is the manifest's; a GOP of the base layer lasts baseGop seconds at most; the widths are the whole sphere's, by level; two eyes lie one above the other in every picture */
 
 /** For one eye, and for two. */
 export const CODECS = { 'H.264': ['avc1.64002a', 'avc1.640033'], AV1: ['av01.0.09M.08', 'av01.0.09M.08'] };

@@ -578,6 +578,9 @@ public final class Player {
 
     @Override
     public Set<Ability> abilities() {
+      if (receiver.knowsLongGops()) {
+        named.add(Ability.GOPS);
+      }
       return named;
     }
 

@@ -191,6 +191,11 @@ final class Receiver {
     }
   }
 
+  public boolean knowsLongGops() {
+    VideoFormat video = manifest == null ? null : manifest.video();
+    return video != null && video.baseGops().seconds() > 1;
+  }
+
   /** Once it has begun, it keeps to one of its ticket's two shows. */
   boolean prefersAv1() {
     VideoFormat video = manifest == null ? null : manifest.video();
@@ -217,7 +222,7 @@ final class Receiver {
       failover.giveUp(
           new PlayerException(PlayerException.Kind.UNSUPPORTED_CODEC, unplayable.get()));
     } else if (failover.welcomed(connection, nowUs)) {
-      buffer.showLasts(welcome.manifest().segments());
+      buffer.showIs(welcome.manifest());
       bidding.welcomed(welcome.manifest());
       listener.welcomed(welcome.manifest());
       connection.media =

@@ -37,6 +37,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
   public final List<Digest> saved = new ArrayList<>();
   public final List<PlayerException> failures = new ArrayList<>();
   public final Player player;
+  private final TinyShow show;
   Pose pose = Pose.FRONT;
   Optional<String> whyUnplayable = Optional.empty();
 
@@ -68,7 +69,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
 
     public Socket welcome() {
       beating = true;
-      return say(new Welcome(address, 1, SHOW.catalog.manifest()));
+      return say(new Welcome(address, 1, show.catalog.manifest()));
     }
 
     /** A site's first word, which a test may leave out. */
@@ -96,7 +97,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
 
     public Socket base(int from, int until) {
       for (int segment = from; segment < until; segment++) {
-        say(SHOW.head(segment)).say(SHOW.base(segment));
+        say(show.head(segment)).say(show.base(segment));
       }
       return this;
     }
@@ -165,9 +166,33 @@ public final class PlayerRig implements Dialer, PlayerListener {
       List<String> refuges,
       Set<Ability> abilities,
       DecoderLimits decoders) {
+    this(SHOW, 0, seed, sites, refuges, abilities, decoders);
+  }
+
+  PlayerRig(TinyShow show, long positionUs) {
+    this(show, positionUs, 1, List.of("home"), List.of(), Set.of(), DecoderLimits.DEFAULT);
+  }
+
+  private PlayerRig(
+      TinyShow show,
+      long positionUs,
+      long seed,
+      List<String> sites,
+      List<String> refuges,
+      Set<Ability> abilities, DecoderLimits decoders) {
+    this.show = show;
     PlayerConfig config =
         new PlayerConfig(
-            "ticket", SHOW.id(), sites, refuges, 5, true, true, decoders, null, abilities);
+            "ticket",
+            show.id(),
+            sites,
+            refuges,
+            5,
+            true,
+            true,
+            decoders,
+            null,
+            abilities);
     player =
         new Player(
             config,
@@ -175,7 +200,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
             this,
             this,
             new Draws(new LongestWaits(seed)),
-            0,
+            positionUs,
             2_000_000);
     player.tick(0);
   }

@@ -5,12 +5,15 @@ import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.coding.BaseGops;
 import com.lumendome.protocol.SiteMessage.BasePiece;
 import com.lumendome.protocol.SiteMessage.SegmentHead;
 import com.lumendome.protocol.SiteMessage.TilePiece;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,6 +30,17 @@ public final class TinyShow {
     this.version = version;
     indexes = IntStream.range(0, SEGMENTS).mapToObj(this::index).toList();
     catalog = Catalog.of("encore", 1, indexes.stream().map(SegmentIndex::digest).toList());
+  }
+
+  /** As a film with these GOPs. */
+  TinyShow(BaseGops gops) {
+    version = 1;
+    indexes = IntStream.range(0, SEGMENTS).mapToObj(this::index).toList();
+    VideoFormat format =
+        new VideoFormat(30, false, Collections.nCopies(6, 192), Collections.nCopies(6, 1), 1);
+    catalog =
+        Catalog.of(
+            "encore", format.with(gops), indexes.stream().map(SegmentIndex::digest).toList());
   }
 
   Digest id() {

@@ -14,13 +14,15 @@ public abstract class WebFormat implements JSObject {
         video.eyes(),
         video.frameRate(),
         video.sound(),
+        video.baseGops().seconds(),
         widths);
   }
 
   @JSBody(
-      params = {"line", "codec", "eyes", "frameRate", "sound", "widths"},
+      params = {"line", "codec", "eyes", "frameRate", "sound", "baseGop", "widths"},
       script =
-          "return {line: line, codec: codec, eyes: eyes, frameRate: frameRate, sound: !!sound, widths: Array.from(widths)};")
+          "return {line: line, codec: codec, eyes: eyes, frameRate: frameRate, sound: !!sound,"
+              + " baseGop: baseGop, widths: Array.from(widths)};")
   private static native WebFormat of(
-      String line, String codec, int eyes, int frameRate, boolean sound, int[] widths);
+      String line, String codec, int eyes, int frameRate, boolean sound, int baseGop, int[] widths);
 }

@@ -94,6 +94,11 @@ public record Manifest(
     return video == null ? Bitrates.FULL_SIZE.times(byteScale) : video.bitrates();
   }
 
+  /** The first segment whose base layer a player needs in order to show this one. */
+  public int baseKeyOf(int segment) {
+    return video == null || segment >= segments ? segment : video.baseGops().keyOf(segment);
+  }
+
   /** The show's name in tickets, paths and caches. */
   public Digest id() {
     return Digest.of(encode());

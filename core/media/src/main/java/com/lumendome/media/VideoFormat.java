@@ -1,5 +1,6 @@
 package com.lumendome.media;
 
+import com.lumendome.media.coding.BaseGops;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -59,7 +60,12 @@ public record VideoFormat(
   /** A way of coding that players of 0.6 do not know. A line names them in this order. */
   public enum Feature {
     /** The frames from one P frame of a sharp tile to the next. Those between are B frames. */
-    GROUP("group", 1, 16);
+    GROUP("group", 1, 16),
+
+    /** These three are those of {@link BaseGops}. */
+    BASE_GOP("base-gop", 1, BaseGops.MAX_SECONDS),
+    BASE_LOOP("base-loop", 0, Manifest.MAX_SEGMENTS),
+    BASE_GROUP("base-group", 1, 16);
 
     private final String word;
     private final int usual;
@@ -89,6 +95,9 @@ public record VideoFormat(
       throw new BadInputException("a video has " + Grid.LEVELS + " levels");
     }
     check(frameRate, 1, MAX_FRAME_RATE, "frame rate");
+    if (frameRate % features.getOrDefault(Feature.BASE_GROUP, 1) != 0) {
+      throw new BadInputException("a video's base-group must divide its frame rate");
+    }
     check(eyes, 1, 2, "number of eyes");
     check(peakBaseKilobytes, 1, MAX_KILOBYTES, "peak rate");
     for (int level = 0; level < Grid.LEVELS; level++) {
@@ -185,6 +194,23 @@ public record VideoFormat(
         frameRate, sound, widths, meanKilobytes, peakBaseKilobytes, codec, eyes, more);
   }
 
+  public BaseGops baseGops() {
+    return new BaseGops(get(Feature.BASE_GOP), get(Feature.BASE_LOOP), get(Feature.BASE_GROUP));
+  }
+
+  public VideoFormat withBaseWidth(int width) {
+    List<Integer> all = new ArrayList<>(widths);
+    all.set(Grid.BASE_LEVEL, width);
+    return new VideoFormat(
+        frameRate, sound, all, meanKilobytes, peakBaseKilobytes, codec, eyes, features);
+  }
+
+  public VideoFormat with(BaseGops gops) {
+    return with(Feature.BASE_GOP, gops.seconds())
+        .with(Feature.BASE_LOOP, gops.loopSeconds())
+        .with(Feature.BASE_GROUP, gops.group());
+  }
+
   /**
    * The width of the whole sphere, and so of the base picture at level 0. The height is half for
    * each eye.
@@ -203,10 +229,11 @@ public record VideoFormat(
     return sound ? SOUND_PACKETS_A_SEGMENT : 0;
   }
 
-  /** The base layer counts at its peak, or a dark opening would let in too many viewers. */
   Bitrates bitrates() {
     return new Bitrates(
-        1e3 * peakBaseKilobytes, 1e3 * meanKilobytes.stream().mapToInt(Integer::intValue).sum());
+        1e3 * peakBaseKilobytes,
+        1e3 * meanKilobytes.get(Grid.BASE_LEVEL),
+        1e3 * meanKilobytes.stream().mapToInt(Integer::intValue).sum());
   }
 
   private static void check(int value, int least, int most, String name) {

@@ -70,6 +70,12 @@ public enum Ability {
 
   /** The client's decoders need the tiles of a show in AV1 sooner than usual. */
   EARLY,
+
+  /**
+   * The client knows the show's GOPs, so its hello names the very segment to begin with. Another
+   * that lacks its position's segment is sent that GOP from its start.
+   */
+  GOPS,
   ;
 
   public String word() {

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Follows one player's playhead: what it displayed, in what order, and when each part was due. */
 final class Playback {
@@ -246,8 +247,12 @@ final class Playback {
     return arrivedUs <= dueUs ? "was there" : "came " + seconds(arrivedUs - dueUs) + " late";
   }
 
+  /** When it could be decoded, for which the earlier segments of its GOP must have come too. */
   private long baseArrivalUs(int segment) {
-    return baseArrivalsUs.getOrDefault(segment, FOREVER);
+    return IntStream.rangeClosed(show.keyOf(segment), segment)
+        .mapToLong(needed -> baseArrivalsUs.getOrDefault(needed, FOREVER))
+        .max()
+        .orElse(FOREVER);
   }
 
   /** Notes a stall that the viewer ended, by pausing, seeking or leaving. */

@@ -39,6 +39,17 @@ class BaseDeadlineTest extends GoodRecord {
     assertHeld("base_deadline", 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"base-gop=2, true", "base-gop=4, false", "base-gop=4 base-loop=2, true"})
+  void aBaseLayerIsThereOnlyWithTheEarlierOnesOfItsGop(String features, boolean held) {
+    show = new TinyShow(9, "\0video3 h264 30 none 1 1 1 " + features);
+    viewerEnds("play 2s", "play 2s 2 2s base(2)\nleave 2.9s\n");
+    viewer("start 0s 2s 0s", "start 0s 2s 2s");
+    viewer("base 0.2s 0 1\n", "");
+
+    assertThat(tally("base_deadline").violations()).isEqualTo(held ? 0 : 1);
+  }
+
   @Test
   void acceptsABaseLayerOnTheDot() {
     stallUntil(7);

@@ -23,6 +23,7 @@ abstract class GoodRecord {
   static final TinyShow SHOW = new TinyShow(9);
 
   @TempDir Path dir;
+  TinyShow show = SHOW;
 
   final Map<String, String> files =
       new HashMap<>(
@@ -121,7 +122,7 @@ abstract class GoodRecord {
 
   Path write() {
     try {
-      SHOW.write(dir.resolve("shows"));
+      show.write(dir.resolve("shows"));
       Path record = Files.createDirectories(dir.resolve("record"));
       for (Map.Entry<String, String> file : files.entrySet()) {
         Files.writeString(
@@ -156,7 +157,7 @@ abstract class GoodRecord {
     assertThat(verdict.promises().get(promise).excused()).as(verdict.summary()).isEqualTo(excused);
   }
 
-  private static String expand(String text) {
+  private String expand(String text) {
     String withTimes =
         Pattern.compile("\\b([0-9]+(\\.[0-9]+)?)s\\b")
             .matcher(text)
@@ -171,6 +172,6 @@ abstract class GoodRecord {
             m ->
                 TinyShow.tileDigest(
                     parseInt(m.group(1)), parseInt(m.group(2)), parseInt(m.group(3))))
-        .replace("SHOW", SHOW.id());
+        .replace("SHOW", show.id());
   }
 }

@@ -12,7 +12,11 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** A show in the origin's layout, whose tiles are their own names. */
-record TinyShow(int segments) {
+record TinyShow(int segments, String format) {
+  TinyShow(int segments) {
+    this(segments, "");
+  }
+
   String id() {
     return HexFormat.of().formatHex(sha256(manifest()));
   }
@@ -49,7 +53,9 @@ record TinyShow(int segments) {
   }
 
   private byte[] manifest() {
-    return ByteBuffer.allocate(46).put((byte) 1).putInt(segments).putDouble(1).array();
+    byte[] text = format.getBytes(UTF_8);
+    ByteBuffer manifest = ByteBuffer.allocate(46 + text.length);
+    return manifest.put((byte) 1).putInt(segments).putDouble(1).put(46, text).array();
   }
 
   private static byte[] tile(int segment, int tile, int level) {

@@ -38,8 +38,9 @@ public final class PartialBase {
     longest = null;
   }
 
-  public int segment() {
-    return buffer.firstMissingBase();
+  public boolean isFor(int segment) {
+    int missing = buffer.firstMissingBase();
+    return missing >= buffer.keyOf(segment) && missing <= segment;
   }
 
   public long heldBytes() {

@@ -3,6 +3,7 @@ package com.lumendome.player.buffer;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
+import com.lumendome.media.coding.BaseGops;
 import com.lumendome.player.Tile;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
@@ -10,7 +11,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The checked tiles from the playhead on, and when each can be displayed. */
+/** The checked tiles from the start of the playhead's GOP on, and when each can be displayed. */
 public final class TileBuffer {
   /**
    * What the player asks its site to keep filled. Nine outlast a fall of its link; the rest lets a
@@ -18,7 +19,9 @@ public final class TileBuffer {
    */
   public static final int SEGMENTS_AHEAD = Hello.MAX_BUFFER_SEGMENTS;
 
-  private static final int SLOTS = SEGMENTS_AHEAD + Hello.SPARE_SEGMENTS;
+  private static final int REACH = SEGMENTS_AHEAD + Hello.SPARE_SEGMENTS;
+
+  private static final int SLOTS = REACH + BaseGops.MAX_SECONDS - 1;
 
   private final @Nullable Segment[] slots = new Segment[SLOTS];
   private final ArrayDeque<Decoding> decoding = new ArrayDeque<>();
@@ -28,8 +31,7 @@ public final class TileBuffer {
   private int firstMissing;
   private long currentReadyAtUs = Long.MAX_VALUE;
 
-  private int segments = Manifest.MAX_SEGMENTS;
-  private boolean knowsShow;
+  private @Nullable Manifest show;
 
   private record Decoding(Tile tile, long readyAtUs) {}
 
@@ -55,18 +57,23 @@ public final class TileBuffer {
     }
   }
 
-  public void showLasts(int count) {
-    segments = count;
-    knowsShow = true;
+  public void showIs(Manifest manifest) {
+    show = manifest;
+    survey();
   }
 
   /** Whether a site has said how long the show is. */
   public boolean knowsShow() {
-    return knowsShow;
+    return show != null;
   }
 
   public int segments() {
-    return segments;
+    return show == null ? Manifest.MAX_SEGMENTS : show.segments();
+  }
+
+  /** The first segment of its GOP, as far as the show is known. */
+  public int keyOf(int segment) {
+    return show == null ? segment : show.baseKeyOf(segment);
   }
 
   /** Frees what the playhead has left behind, or has jumped far back from. */
@@ -109,7 +116,7 @@ public final class TileBuffer {
     decoding.add(new Decoding(tile, nowUs + decodeUs));
   }
 
-  /** When the playhead's segment can be displayed; never, until its base layer is here. */
+  /** When the playhead's segment can be displayed; never, until its GOP is here that far. */
   public long readyAtUs() {
     return currentReadyAtUs;
   }
@@ -161,13 +168,17 @@ public final class TileBuffer {
         levels[at] = (byte) Math.max(levels[at], tile.level());
       }
     }
-    return new HeldTiles(Math.min(current, segments), levels);
+    return new HeldTiles(Math.min(current, segments()), levels);
   }
 
   private void survey() {
-    Segment playing = held(current);
-    currentReadyAtUs = playing == null ? Long.MAX_VALUE : playing.readyAtUs;
-    firstMissing = current;
+    firstMissing = keyOf(current);
+    currentReadyAtUs = Long.MIN_VALUE;
+    for (int segment = firstMissing; segment <= current; segment++) {
+      Segment needed = held(segment);
+      currentReadyAtUs =
+          Math.max(currentReadyAtUs, needed == null ? Long.MAX_VALUE : needed.readyAtUs);
+    }
     while (held(firstMissing) != null) {
       firstMissing++;
     }
@@ -186,7 +197,7 @@ public final class TileBuffer {
   }
 
   private boolean inReach(int segment) {
-    return segment >= current && segment < current + SLOTS;
+    return segment >= keyOf(current) && segment < current + REACH;
   }
 
   private @Nullable Segment held(int segment) {

@@ -72,9 +72,9 @@ public final class Deadline {
     return slackUs >= SAFE_US;
   }
 
-  /** Whether this is still the first missing segment. */
+  /** Whether this is still the first missing segment, or waits for that in its GOP. */
   public boolean awaits(int segment) {
-    return partial.segment() == segment;
+    return partial.isFor(segment);
   }
 
   public long lateUs() {

@@ -6,6 +6,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.media.frames.FrameOrder;
+import com.lumendome.media.coding.BaseGops;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,6 +101,10 @@ public final class DecodePlan {
     return order(Grid.TOP_LEVEL).group() > 1;
   }
 
+  BaseGops baseGops() {
+    return format.baseGops();
+  }
+
   int framesPerSecond() {
     return framesPerSecond;
   }
@@ -111,14 +116,14 @@ public final class DecodePlan {
 
   /** Null for a decoder whose clips go in as they are. */
   @Nullable H264Turns newTurns(int decoder) {
-    return decoder > 0 && takesTurns()
-        ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames())
-        : null;
+    if (decoder == 0 && baseGops().group() > 1) {
+      // Alone in its stream, so that the decoder gives each picture out as it goes in.
+      return new H264Turns(width(decoder), height(decoder), 1, true);
+    }
+    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames()) : null;
   }
 
   boolean suits(int decoder, int level) {
-    return level == Grid.BASE_LEVEL
-        ? decoder == 0
-        : decoder > 0 && width(decoder) == format.tileSide(level);
+    return decoder > 0 && width(decoder) == format.tileSide(level);
   }
 }

@@ -11,11 +11,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the frame that each decoder gets next. A clip is one second of a tile or of the base
- * layer, and must be decoded in order, so it holds one of a decoder's slots from its first frame to
- * its last. When no slot is free, the clip nearest its end is decoded ahead to free one. A decoder
- * gets the frames of one {@link FrameOrder group} with no others between. See
- * journal/three-decoders.md.
+ * Chooses the frame that each decoder gets next. {@link BaseChain} does so for decoder 0. For the
+ * others, a clip is one second of a tile, and must be decoded in order, so it holds one of a
+ * decoder's slots from its first frame to its last. When no slot is free, the clip nearest its end
+ * is decoded ahead to free one. A decoder gets the frames of one {@link FrameOrder group} with no others between. See journal/three-decoders.md.
  *
  * @param <T> what the caller keeps of a clip
  */
@@ -28,12 +27,10 @@ public final class DecodeSchedule<T> {
 
   private static final int SEGMENTS_HELD = Hello.MAX_BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS;
 
-  /** Where a segment's base layer is kept, after its tiles. */
-  private static final int BASE = Grid.TILES;
-
   private final DecodePlan plan;
   private final int frameRate;
   private final FrameBudget budget;
+  private final BaseChain<T> base;
   private final List<List<Slot>> decoders = new ArrayList<>();
 
   /** By segment, and then by position. */
@@ -106,7 +103,7 @@ public final class DecodeSchedule<T> {
     double worth() {
       double toCome = (segment + 1.0) * frameRate - due;
       double shown = toCome / (toCome + (double) Math.max(0, due - nextNumber()) / order.group());
-      return part == BASE ? 2 : shares[part] * shown;
+      return shares[part] * shown;
     }
 
     void leaveSlot() {
@@ -139,9 +136,10 @@ public final class DecodeSchedule<T> {
     frameRate = plan.frameRate();
     tilesAtOnce = plan.tilesAtOnce();
     budget = new FrameBudget(plan.framesPerSecond());
+    base = new BaseChain<>(plan.baseGops(), frameRate);
     for (int decoder = 0; decoder < plan.decoders(); decoder++) {
       List<Slot> slots = new ArrayList<>();
-      while (slots.size() < (decoder == 0 ? 1 : plan.slots())) {
+      while (decoder > 0 && slots.size() < plan.slots()) {
         slots.add(new Slot(decoder, slots.size()));
       }
       decoders.add(slots);
@@ -150,14 +148,17 @@ public final class DecodeSchedule<T> {
 
   /** Takes a tile, or at level 0 the whole base layer, unless it has one as sharp. */
   public void add(int segment, int position, int level, T media) {
+    if (level == Grid.BASE_LEVEL) {
+      base.add(segment, media);
+      return;
+    }
     Map<Integer, Clip> clips = segments.computeIfAbsent(segment, number -> new HashMap<>());
-    int part = level == Grid.BASE_LEVEL ? BASE : position;
-    Clip before = clips.get(part);
+    Clip before = clips.get(position);
     if (before == null || before.level < level) {
       if (before != null) {
         before.leaveSlot();
       }
-      clips.put(part, new Clip(media, segment, part, level));
+      clips.put(position, new Clip(media, segment, position, level));
       choose();
     }
   }
@@ -171,6 +172,7 @@ public final class DecodeSchedule<T> {
   public void follow(long positionUs, float[] view, boolean still) {
     int before = due;
     due = (int) (positionUs * frameRate / Grid.SEGMENT_US);
+    base.follow(due, SEGMENTS_HELD);
     shares = view;
     mostTiles = still ? Grid.TILES : tilesAtOnce;
     int playing = due / frameRate;
@@ -191,6 +193,9 @@ public final class DecodeSchedule<T> {
 
   /** The decoder has lost what it had, so its clips begin again. */
   public void restart(int decoder) {
+    if (decoder == 0) {
+      base.restart();
+    }
     for (Map<Integer, Clip> clips : segments.values()) {
       for (Clip clip : clips.values()) {
         if (clip.slot == null ? plan.suits(decoder, clip.level) : clip.slot.decoder == decoder) {
@@ -202,6 +207,10 @@ public final class DecodeSchedule<T> {
 
   /** Gives up a clip that cannot be decoded, until the playhead goes back. */
   public void skip(int decoder, Turn<T> turn) {
+    if (decoder == 0) {
+      base.skip();
+      return;
+    }
     Clip clip = decoders.get(decoder).get(turn.slot()).clip;
     if (clip != null) {
       clip.leaveSlot();
@@ -214,13 +223,16 @@ public final class DecodeSchedule<T> {
     if (!budget.hasFrame(nowUs) && decoder > 0) {
       return null;
     }
+    if (decoder == 0) {
+      return nextOfBase();
+    }
     Clip clip = lastFed.get(decoder);
     if (clip == null || clip.slot == null || !clip.isAmidGroup()) {
       clip = firstWithin(URGENT_S, decoder);
     }
     if (clip == null) {
       // A decoder that takes one tile at a time needs most of a second to get through a view.
-      clip = firstWithin(decoder > 0 && plan.slots() == 1 ? 1 : AHEAD_S, decoder);
+      clip = firstWithin(plan.slots() == 1 ? 1 : AHEAD_S, decoder);
     }
     if (clip == null || clip.slot == null) {
       return null;
@@ -235,6 +247,15 @@ public final class DecodeSchedule<T> {
     return turn;
   }
 
+  private @Nullable Turn<T> nextOfBase() {
+    Turn<T> turn = base.next((int) Math.ceil(AHEAD_S * frameRate));
+    if (turn != null) {
+      budget.spend();
+      turns++;
+    }
+    return turn;
+  }
+
   /** Whether any decoder has had a frame. */
   public boolean isInUse() {
     return turns > 0;
@@ -244,7 +265,7 @@ public final class DecodeSchedule<T> {
   public byte[] decodedLevels() {
     byte[] levels = new byte[Grid.TILES];
     for (Clip clip : segments.getOrDefault(due / frameRate, Map.of()).values()) {
-      if (clip.part != BASE && clip.nextNumber() > due) {
+      if (clip.nextNumber() > due) {
         levels[clip.part] = (byte) clip.level;
       }
     }
@@ -256,9 +277,9 @@ public final class DecodeSchedule<T> {
     int playing = due / frameRate;
     for (int segment = playing; segment <= playing + 1; segment++) {
       segments.getOrDefault(segment, Map.of()).values().stream()
-          .filter(clip -> clip.part == BASE || shares[clip.part] > 0)
+          .filter(clip -> shares[clip.part] > 0)
           .sorted(byWorth)
-          .limit(1L + mostTiles)
+          .limit(mostTiles)
           .forEachOrdered(wanted::add);
     }
     wanted.sort(byWorth);

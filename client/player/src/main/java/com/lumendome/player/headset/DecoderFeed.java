@@ -87,12 +87,16 @@ final class DecoderFeed {
     view = nearby.shares(pose, lens);
   }
 
-  /** The segment before is kept too, for a renderer that has just read a frame of it. */
+  /**
+   * The segment before is kept too, for a renderer that has just read a frame of it. So is its GOP,
+   * which is not sent again after a step back.
+   */
   void moveTo(long positionUs, boolean still) {
     int playing = (int) (positionUs / Grid.SEGMENT_US);
-    segments.keySet().removeIf(segment -> segment < playing - 1 || segment > playing + MAX_AHEAD);
     Decoding real = decoding;
     if (real != null) {
+      int first = playing - real.format().baseGops().seconds();
+      segments.keySet().removeIf(segment -> segment < first || segment > playing + MAX_AHEAD);
       synchronized (real.schedule()) {
         real.schedule().follow(positionUs, view, still);
       }

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One second of one picture, which decodes by itself: the whole sphere's base layer, or one sharp
+ * One second of one picture: the whole sphere's base layer, or one sharp
  * tile. The player hands out one object for each, so a renderer may keep its decoders by identity.
  */
 public final class VideoClip {
@@ -77,14 +77,13 @@ public final class VideoClip {
 
   /**
    * H.264's access units in Annex B form, or AV1's temporal units, in the order of decoding, each
-   * with the time at which it is shown. The first is a key frame that holds its own headers, so
-   * start there even if its time has passed.
+   * with the time at which it is shown. The first is a key frame that holds its own headers, so start there even if its
+   * time has passed. A base layer may instead go on from the segment before; see {@link VideoFormat#baseGops}.
    */
   public List<MediaSample> frames() {
     List<MediaSample> samples = new ArrayList<>();
     for (ByteBuffer frame : codedFrames()) {
-      samples.add(
-          new MediaSample(timeUs(order().frameAt(samples.size())), frame.asReadOnlyBuffer()));
+      samples.add(new MediaSample(timeUs(frameAt(samples.size())), frame.asReadOnlyBuffer()));
     }
     return samples;
   }
@@ -98,8 +97,10 @@ public final class VideoClip {
     return frames;
   }
 
-  private FrameOrder order() {
-    return FrameOrder.of(format, level);
+  private int frameAt(int chunk) {
+    return isBase()
+        ? format.baseGops().frame(segment, chunk)
+        : FrameOrder.of(format, level).frameAt(chunk);
   }
 
   long timeUs(int frame) {

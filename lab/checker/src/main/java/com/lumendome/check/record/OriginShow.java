@@ -2,6 +2,7 @@ package com.lumendome.check.record;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -11,12 +12,15 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * One show as the origin's files have it, read without the product's code. Thread-safe.
  *
  * <pre>
  * manifest: version u8 | segments u32 | ...        its SHA-256 is the show's id
+ *           it may end in 0 | video3 ... base-gop=N base-loop=N ...
  * index:    6 levels x 72 tiles x (size u32 | PSNR u16 | SHA-256)
  * pack:     one level's 72 tiles, end to end
  * </pre>
@@ -26,12 +30,15 @@ public final class OriginShow {
   static final int LEVELS = 6;
 
   private static final int SHA_BYTES = 32;
+  private static final int TITLE_OFFSET = 1 + 4 + 8 + SHA_BYTES;
   private static final int SHA_OFFSET = 4 + 2;
   private static final int ENTRY_BYTES = SHA_OFFSET + SHA_BYTES;
 
   private final Path folder;
   private final boolean hasPacks;
   private final int segments;
+  private final int gopSeconds;
+  private final int loopSeconds;
 
   /** For each segment and level: every tile's digest, and last the digest over them all. */
   private final Map<Integer, long[]> digests = new ConcurrentHashMap<>();
@@ -49,6 +56,20 @@ public final class OriginShow {
       throw new BadRecordException(path + ": not the manifest of the show that its folder names");
     }
     segments = ByteBuffer.wrap(manifest).getInt(1);
+    String text = new String(manifest, StandardCharsets.ISO_8859_1);
+    int format = text.indexOf("\0video3 ", TITLE_OFFSET);
+    gopSeconds = feature(format < 0 ? "" : text.substring(format), "base-gop", 1);
+    loopSeconds = feature(format < 0 ? "" : text.substring(format), "base-loop", Integer.MAX_VALUE);
+  }
+
+  private static int feature(String format, String name, int usual) {
+    Matcher value = Pattern.compile(" " + name + "=([1-9][0-9]{0,5})").matcher(format);
+    return value.find() ? Integer.parseInt(value.group(1)) : usual;
+  }
+
+  /** The first segment of its GOP. A base layer cannot be decoded without all from there on. */
+  public int keyOf(int segment) {
+    return segment - segment % loopSeconds % gopSeconds;
   }
 
   public int segments() {

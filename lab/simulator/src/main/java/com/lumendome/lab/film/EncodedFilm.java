@@ -1,5 +1,6 @@
 package com.lumendome.lab.film;
 
+import com.lumendome.media.frames.TileFrames;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
@@ -13,7 +14,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoFormat;
-import com.lumendome.media.frames.TileFrames;
+import com.lumendome.media.coding.BaseGops;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.encode.Distortion;
@@ -58,7 +59,7 @@ public final class EncodedFilm {
     if (film.tiles().isPresent() && !Files.isDirectory(film.tiles().get())) {
       show = Optional.empty();
       table = TileTable.read(film.tiles().get()).first(seconds);
-      format = probe.format(table.packBytes());
+      format = repeating(probe);
       return;
     }
     try (ShowCache cache = ShowCache.ofUser()) {
@@ -70,15 +71,21 @@ public final class EncodedFilm {
       }
       Manifest manifest = folder.readCatalog().manifest();
       show = Optional.of(folder);
-      table = TileTable.of(folder, Math.min(seconds, manifest.segments()));
       VideoFormat stored = manifest.video();
+      BaseGops gops = stored == null ? BaseGops.NONE : stored.baseGops();
+      table = TileTable.of(folder, Math.min(seconds, manifest.segments()), gops);
       // A show of an earlier release is played as that made it.
       int group = stored == null ? 1 : stored.get(VideoFormat.Feature.GROUP);
-      format = probe.format(table.packBytes()).with(VideoFormat.Feature.GROUP, group);
+      format = repeating(probe).with(VideoFormat.Feature.GROUP, group);
       if (stored == null || !hasTheFilmsForm(stored)) {
         throw notOfThisFilm("its codec, size or frame rate differs");
       }
     }
+  }
+
+  /** Of a show that plays the table again and again. */
+  private VideoFormat repeating(VideoShow probe) {
+    return probe.format(table.packBytes()).with(table.gops().repeatedAfter(table.seconds()));
   }
 
   public TileTable table() {

@@ -10,6 +10,8 @@ import com.lumendome.media.Decimals;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.media.coding.BaseGops;
 import com.lumendome.origin.storage.ShowFolder;
 import java.io.IOException;
 import java.io.Writer;
@@ -26,8 +28,9 @@ import java.util.stream.IntStream;
  * file it can be edited, to try another encoding on a crowd before any player can decode it.
  *
  * @param entries second by second, level by level, and tile by tile
+ * @param gops of the base layer, through the film once
  */
-public record TileTable(List<Entry> entries) {
+public record TileTable(List<Entry> entries, BaseGops gops) {
   private static final int ENTRIES_A_SECOND = LEVELS * TILES;
   private static final List<String> COLUMNS =
       List.of("second", "level", "tile", "bytes", "psnr_db");
@@ -35,7 +38,7 @@ public record TileTable(List<Entry> entries) {
   /** {@code ssim} is empty until it has been measured. */
   public record Entry(int bytes, double psnrDb, OptionalDouble ssim) {}
 
-  static TileTable of(ShowFolder show, int seconds) throws IOException {
+  static TileTable of(ShowFolder show, int seconds, BaseGops gops) throws IOException {
     List<Entry> entries = new ArrayList<>();
     for (int second = 0; second < seconds; second++) {
       SegmentIndex index = show.readIndex(second);
@@ -44,16 +47,33 @@ public record TileTable(List<Entry> entries) {
         entries.add(new Entry(index.size(i % TILES, i / TILES), psnrDb, OptionalDouble.empty()));
       }
     }
-    return new TileTable(entries);
+    return new TileTable(entries, gops);
   }
 
   static TileTable read(Path file) {
     List<Entry> entries = new ArrayList<>();
-    CsvTable.read(file, COLUMNS, row -> entries.add(entry(row, entries.size())));
+    List<BaseGops> gops = new ArrayList<>();
+    CsvTable.read(
+        file,
+        COLUMNS,
+        row -> {
+          entries.add(entry(row, entries.size()));
+          if (gops.isEmpty()) {
+            gops.add(
+                new BaseGops(
+                    optional(row, "base_gop", BaseGops.MAX_SECONDS),
+                    0,
+                    optional(row, "base_group", VideoFormat.MAX_FRAME_RATE)));
+          }
+        });
     if (entries.isEmpty() || entries.size() % ENTRIES_A_SECOND != 0) {
       throw new BadInputException(file + ": it ends before " + place(entries.size()));
     }
-    return new TileTable(entries);
+    return new TileTable(entries, gops.getFirst());
+  }
+
+  private static int optional(Row row, String column, int most) {
+    return row.lacks(column) ? 1 : (int) row.number(column, 1, most);
   }
 
   private static Entry entry(Row row, int number) {
@@ -74,19 +94,20 @@ public record TileTable(List<Entry> entries) {
 
   public void write(Path file) throws IOException {
     try (Writer out = Files.newBufferedWriter(file)) {
-      out.write(String.join(",", COLUMNS) + ",ssim\n");
+      out.write(String.join(",", COLUMNS) + ",ssim,base_gop,base_group\n");
       for (int i = 0; i < entries.size(); i++) {
         Entry entry = entries.get(i);
         out.write(
             String.format(
                 Locale.ROOT,
-                "%d,%d,%d,%d,%.2f,%s\n",
+                "%d,%d,%d,%d,%.2f,%s,%s\n",
                 i / ENTRIES_A_SECOND,
                 i / TILES % LEVELS,
                 i % TILES,
                 entry.bytes,
                 entry.psnrDb,
-                entry.ssim.isPresent() ? entry.ssim.getAsDouble() : ""));
+                entry.ssim.isPresent() ? entry.ssim.getAsDouble() : "",
+                i == 0 ? gops.seconds() + "," + gops.group() : ","));
       }
     }
   }
@@ -114,7 +135,7 @@ public record TileTable(List<Entry> entries) {
   }
 
   TileTable first(int seconds) {
-    return new TileTable(entries.subList(0, Math.min(seconds, seconds()) * ENTRIES_A_SECOND));
+    return new TileTable(entries.subList(0, Math.min(seconds, seconds()) * ENTRIES_A_SECOND), gops);
   }
 
   /** Takes a measurement of each level. */
@@ -126,7 +147,7 @@ public record TileTable(List<Entry> entries) {
       measured.add(
           new Entry(entry.bytes, entry.psnrDb, OptionalDouble.of(Decimals.rounded(ssim, 6))));
     }
-    return new TileTable(measured);
+    return new TileTable(measured, gops);
   }
 
   /** By second and level. */

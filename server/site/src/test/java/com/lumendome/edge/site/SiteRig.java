@@ -83,6 +83,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   public final List<byte[]> toNeighbors = new ArrayList<>();
   Set<Ability> abilities = Set.of();
   boolean startsPaused;
+  long startsInUs = 2_000_000;
 
   /** What the cache makes of each piece that it gives. */
   UnaryOperator<Payload> cache = bytes -> bytes;
@@ -127,7 +128,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     int bytesPerSecond = 10_000_000;
     int epoch;
     int visits;
-    long startUs = nowUs + 2_000_000;
+    long startUs = nowUs + startsInUs;
     private final int held;
     private int bids;
     private long bytes;

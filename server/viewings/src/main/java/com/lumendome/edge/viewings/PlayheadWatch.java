@@ -1,7 +1,6 @@
 package com.lumendome.edge.viewings;
 
 import com.lumendome.edge.viewings.archive.Stretch;
-import com.lumendome.media.Grid;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +81,6 @@ final class PlayheadWatch {
 
   /** It should be moving, and lacks the segment that it is in. */
   private static boolean isStarved(Playhead playhead) {
-    return playhead.waitMs() == 0 && playhead.baseFrom() == playhead.positionMs() / Grid.SEGMENT_MS;
+    return playhead.waitMs() == 0 && playhead.baseFrom() <= playhead.segment();
   }
 }

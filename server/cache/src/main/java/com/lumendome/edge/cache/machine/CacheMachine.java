@@ -223,7 +223,7 @@ public final class CacheMachine implements TileSource, SiteCache {
       return new BaseSupply(BaseSupply.Wait.NOTHING, 0, true);
     }
     CachedSegment cached = show == null ? null : show.segments.get(segment);
-    double bytes = show == null ? 0 : show.catalog().manifest().bitrates().baseBytes();
+    double bytes = show == null ? 0 : show.catalog().manifest().bitrates().meanBaseBytes();
     if (cached != null
         && (cached.has(Pieces.BASE) || (cached.isReadable(Pieces.BASE) && !cached.baseWasLate))) {
       return new BaseSupply(BaseSupply.Wait.NOTHING, bytes, false);

@@ -33,8 +33,7 @@ public final class BaseDemand {
 
     void update() {
       boolean needs = stream.needsBase();
-      double rate =
-          needs && stream.mayDrawDueBase() ? stream.session.place().baseBytesPerSecond : 0;
+      double rate = needs && stream.mayDrawDueBase() ? stream.meanBaseBytesPerSecond() : 0;
       // A buffer that may not be filled must not make the auction fill the others instead.
       int fill = needs && stream.mayFillBuffer() ? fillOf(stream) : NOT_FILLING;
       set(Math.round(rate), fill, stream.baseWanted() > 0);

@@ -3,6 +3,7 @@ package com.lumendome.edge.site.session;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.PendingPayload;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteCodec;
@@ -24,6 +25,11 @@ public final class BaseFeed {
   private final LongSupplier slackUs;
   private int next;
   private int offset;
+
+  /** The first that the viewer will show. Any before it are the lead-in: the rest of its GOP. */
+  private int shownFrom;
+
+  private long sentBytes;
   private boolean headSent;
   private boolean started;
 
@@ -43,12 +49,14 @@ public final class BaseFeed {
       BaseAllowance allowance,
       int first,
       long held,
+      int shownFrom,
       LongSupplier slackUs) {
     this.slackUs = slackUs;
     this.show = show;
     this.outbox = outbox;
     this.allowance = allowance;
     this.next = first;
+    this.shownFrom = shownFrom;
     this.offset = (int) Math.min(held, Integer.MAX_VALUE);
   }
 
@@ -65,8 +73,9 @@ public final class BaseFeed {
     return allowance;
   }
 
-  void moveTo(int segment) {
-    begin(segment);
+  void moveTo(int firstWanted, int shownSegment) {
+    shownFrom = shownSegment;
+    begin(firstWanted);
     messages = 0;
   }
 
@@ -77,6 +86,14 @@ public final class BaseFeed {
   void fetchNext(long nowUs) {
     if (allowance.allowsDue(nowUs)) {
       boolean _ = show.hasBase(next, slackUs.getAsLong());
+      fetchRestOfLeadIn();
+    }
+  }
+
+  /** All of it is due at once, so no fetch may wait for the one before. */
+  private void fetchRestOfLeadIn() {
+    for (int segment = next + 1; segment <= shownFrom; segment++) {
+      boolean _ = show.hasBase(segment, slackUs.getAsLong());
     }
   }
 
@@ -106,8 +123,19 @@ public final class BaseFeed {
     read = null;
   }
 
-  /** Sends what fits of the next segment, and returns whether that finished it. */
+  /** Sends what fits of any lead-in and of the next segment, and returns whether that is all. */
   boolean send(long queueUs, long mostBytes) {
+    long beforeBytes = sentBytes;
+    while (next < shownFrom) {
+      if (!sendSegment(queueUs, mostBytes - (sentBytes - beforeBytes))) {
+        fetchRestOfLeadIn();
+        return false;
+      }
+    }
+    return sendSegment(queueUs, mostBytes - (sentBytes - beforeBytes));
+  }
+
+  private boolean sendSegment(long queueUs, long mostBytes) {
     if (!show.hasBase(next, slackUs.getAsLong())) {
       return false;
     }
@@ -138,12 +166,21 @@ public final class BaseFeed {
         return false;
       }
       add(new BasePiece(next, offset, pack.slice(offset, length)));
-      allowance.spend((double) length / pack.length());
+      allowance.spend(length / rationBytes(pack));
+      sentBytes += length;
       started = true;
       offset += length;
     }
     begin(next + 1);
     return true;
+  }
+
+  /**
+   * What counts as one segment of the allowance. A film's small ones cost less than its largest.
+   */
+  private double rationBytes(Payload pack) {
+    Manifest manifest = show.catalog().manifest();
+    return manifest.video() == null ? pack.length() : manifest.bitrates().baseBytes();
   }
 
   private void add(SiteMessage message) {

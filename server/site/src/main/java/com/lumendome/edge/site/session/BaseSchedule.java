@@ -147,7 +147,7 @@ public final class BaseSchedule {
 
   /** Half of the time for which a segment holds the others up, so that nobody misses a turn. */
   private static double turnUs(MediaSession stream, double siteRate) {
-    double share = stream.session.place().baseBytesPerSecond / Math.max(1, siteRate);
+    double share = stream.meanBaseBytesPerSecond() / Math.max(1, siteRate);
     return share * Grid.SEGMENT_US / 2;
   }
 

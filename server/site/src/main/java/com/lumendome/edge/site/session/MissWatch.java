@@ -25,7 +25,8 @@ final class MissWatch {
       missed = -1;
     }
     MediaSession stream = session.stream();
-    int next = stream == null ? session.playhead().baseFrom() : stream.base.next();
+    int unsent = stream == null ? session.playhead().baseFrom() : stream.base.next();
+    int next = Math.max(unsent, session.playhead().segment()); // A lead-in is one wait with it.
     boolean needed = stream == null ? !session.clock.paused() : stream.needsBase();
     if (next == missed
         || !needed

@@ -88,7 +88,7 @@ public final class BaseMirror {
 
   /** What one segment's base layer takes on disk, with its index. */
   public static double storedBytes(Bitrates rates) {
-    return SegmentIndex.FLAT_BYTES + rates.baseBytes();
+    return SegmentIndex.FLAT_BYTES + rates.meanBaseBytes();
   }
 
   /** Takes the shows on sale, the most watched first. A new order waits for the next pass. */

@@ -157,13 +157,16 @@ public final class ShowLoader {
 
   /** What its viewers need, those who are in one segment counting as one. */
   public long baseBytesPerSecond() {
-    return (long) playheads.counts().size() * headBytes();
+    return (long) playheads.counts().size() * (SegmentIndex.BYTES + (int) rates().meanBaseBytes());
   }
 
-  /** About what a segment's index and base layer weigh. */
+  /** About the most that a segment's index and base layer weigh. */
   public int headBytes() {
-    Bitrates rates = show == null ? Bitrates.FULL_SIZE : show.catalog().manifest().bitrates();
-    return SegmentIndex.BYTES + (int) rates.baseBytes();
+    return SegmentIndex.BYTES + (int) rates().baseBytes();
+  }
+
+  private Bitrates rates() {
+    return show == null ? Bitrates.FULL_SIZE : show.catalog().manifest().bitrates();
   }
 
   private void opened(Fetch<CachedShow> fetch, Answer answer) {
