@@ -11,7 +11,7 @@ import com.lumendome.media.VideoFormat;
 import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.SegmentFiles;
 import com.lumendome.origin.storage.ShowFolder;
-import com.lumendome.packager.encode.BaseEncoder;
+import com.lumendome.packager.encode.BasePicture;
 import com.lumendome.packager.encode.CodedTile;
 import com.lumendome.packager.encode.SoundTrack;
 import java.io.IOException;
@@ -48,7 +48,7 @@ record FilmLoop(ShowFolder folder, int frameRate, int encoded, List<SoundTrack> 
     SegmentIndex index = folder.readIndex(source);
     List<CodedTile> tiles =
         new ArrayList<>(
-            BaseEncoder.cut(
+            BasePicture.cut(
                 withItsSound(pack(source, BASE_LEVEL), segment),
                 tile -> Grid.psnrDb(index.mse(tile, BASE_LEVEL))));
     for (int level = BASE_LEVEL + 1; level < LEVELS; level++) {

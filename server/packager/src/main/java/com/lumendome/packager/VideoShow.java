@@ -1,5 +1,6 @@
 package com.lumendome.packager;
 
+import com.lumendome.packager.encode.StoredBase;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -302,10 +303,12 @@ public final class VideoShow implements ShowMaker {
               return new SegmentSizes(
                   index.digest(), IntStream.range(0, LEVELS).mapToObj(index::packBytes).toList());
             });
-    return Catalog.of(
-        title,
-        format(sizes.stream().map(SegmentSizes::packBytes).toList()),
-        sizes.stream().map(SegmentSizes::digest).toList());
+    VideoFormat format = format(sizes.stream().map(SegmentSizes::packBytes).toList());
+    if (VideoEncoding.hasGops(encoder, ladder)) {
+      StoredBase base = StoredBase.read(folder, segments, video.frameRate());
+      format = format.withBaseWidth(base.width()).with(base.gops());
+    }
+    return Catalog.of(title, format, sizes.stream().map(SegmentSizes::digest).toList());
   }
 
   /** Of a show whose packs have these sizes, by segment and level. */

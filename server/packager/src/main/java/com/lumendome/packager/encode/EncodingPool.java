@@ -1,5 +1,7 @@
 package com.lumendome.packager.encode;
 
+import java.util.ArrayList;
+import java.util.List;
 import com.lumendome.media.Grid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -23,7 +25,7 @@ public final class EncodingPool implements AutoCloseable {
 
   private final ExecutorService cores = Executors.newFixedThreadPool(CORES);
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final CompletionService<Object> seconds = new ExecutorCompletionService<>(threads);
+  private final CompletionService<Integer> seconds = new ExecutorCompletionService<>(threads);
   private int underWay;
 
   /** Work that waits for jobs of its own. */
@@ -31,23 +33,23 @@ public final class EncodingPool implements AutoCloseable {
     void run() throws IOException;
   }
 
-  /** Starts the work on a second, after waiting for room. */
-  void add(Second second) throws IOException {
+  /** Starts the work on so many seconds, after waiting for room. */
+  void add(int count, Second work) throws IOException {
     awaitAtMost(SECONDS_AT_ONCE - 1);
-    underWay++;
+    underWay += count;
     var _ =
         seconds.submit(
             () -> {
-              second.run();
-              return second;
+              work.run();
+              return count;
             });
   }
 
   /** Waits until so few seconds are under way, and throws what any of the others threw. */
   void awaitAtMost(int count) throws IOException {
     try {
-      for (; underWay > count; underWay--) {
-        result(seconds.take());
+      while (underWay > count) {
+        underWay -= result(seconds.take());
       }
     } catch (InterruptedException e) {
       throw interrupted();
@@ -61,6 +63,14 @@ public final class EncodingPool implements AutoCloseable {
   /** Queues a job for a core. */
   <T> Future<T> job(Callable<T> job) {
     return cores.submit(job);
+  }
+
+  static <T> List<T> results(List<Future<T>> jobs) throws IOException {
+    List<T> all = new ArrayList<>();
+    for (Future<T> job : jobs) {
+      all.add(result(job));
+    }
+    return all;
   }
 
   static <T> T result(Future<T> job) throws IOException {

@@ -1,5 +1,6 @@
 package com.lumendome.packager.encode;
 
+import com.lumendome.media.Chunks;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.ROWS;
 import static com.lumendome.media.Grid.TOP_LEVEL;
@@ -50,34 +51,46 @@ public record VideoEncoding(
    * What a pass has made.
    *
    * @param end the segment after its last
-   * @param firstPixels a digest of its first second as it was decoded, or empty at the show's start
-   * @param nextPixels the same of the second after its last, or empty at the video's end
+   * @param firstPixels a digest of its first GOP as it was decoded, or empty at the show's start
+   * @param nextPixels the same of the GOP of the second after its last, or empty at the video's end
    */
   public record Made(int end, String firstPixels, String nextPixels) {}
 
-  /** Keeps a digest of one second's pixels, unless that is the show's first. */
-  private record Witness(int wanted, StringBuilder pixels) {
-    boolean wants(int segment) {
-      return segment == wanted && segment > 0;
+  /** Keeps a digest of one GOP's pixels, unless that is the show's first. */
+  private record Witness(int wantedKey, StringBuilder pixels) {
+    Witness(int segment, BaseEncoder base) {
+      this(segment - segment % base.gopSeconds(), new StringBuilder());
     }
 
-    void see(int segment, RawSecond second) throws IOException {
-      pixels.append(wants(segment) ? second.digest() : "");
+    boolean wants(int key) {
+      return key == wantedKey && key > 0;
+    }
+
+    void see(int key, RawSecond second) throws IOException {
+      pixels.append(wants(key) ? second.digest() : "");
     }
   }
+
+  /** What a pass has chosen for the whole film, and its own segments. */
+  private record Pass(
+      BaseEncoder base,
+      List<Rendition> sharp,
+      List<SoundTrack> sound,
+      int from,
+      int until,
+      List<Witness> witnesses) {
+    boolean owns(int segment) {
+      return segment >= from && segment < until;
+    }
+  }
+
+  /** One second of a GOP, with its sound. */
+  private record Taken(int segment, RawSecond second, List<ByteBuffer> sound) {}
 
   /** Makes the segments from one until another, or until the video ends. */
   public Made run(int from, int until, Consumer<String> damage) throws IOException {
     int own = Math.min(until, seconds()) - from;
-    // A decoded second's base picture and tiles are as large again, and so are x264's pictures.
-    long workBytes =
-        3L
-            * video.picture().eyes()
-            * RawSecond.stripBytes(width())
-            * ROWS
-            * video.frameRate()
-            * Math.min(seconds(), EncodingPool.SECONDS_AT_ONCE + 1);
-    draft.requireRoom(own, 0, workBytes);
+    draft.requireRoom(own, 0, workBytes(1));
     draft.progress().accept(0);
     video.picture().writeTables(work);
     List<Future<SoundTrack>> encodingSound = new ArrayList<>();
@@ -90,37 +103,36 @@ public record VideoEncoding(
                           SoundTrack.encode(video, source, mix, maxSeconds, ladder.rates(), work)))
           .forEach(encodingSound::add);
     }
-    TrialSizes sizes = trialSizes();
+    BaseCalibration baseTrials = new BaseCalibration(ladder);
+    TrialSizes sizes = trialSizes(baseTrials);
+    BaseEncoder base =
+        hasGops(encoder, ladder)
+            ? baseTrials.choose(encodingSound.size() * FilmRates.bytes(ladder.rates().soundKbps()))
+            : new BudgetBase(encoder, ladder);
     List<Rendition> sharp = ladder.choose(sizes, encoder.maxCrf());
     double segmentBytes =
         Grid.sphereBytes(BASE_LEVEL)
             + sharp.stream()
                 .mapToDouble(level -> sizes.sphereBytes(level.width(), level.crf()))
                 .sum();
-    draft.requireRoom(own, (long) (segmentBytes * DISK_MARGIN), workBytes);
-    List<SoundTrack> sound = new ArrayList<>();
-    for (Future<SoundTrack> track : encodingSound) {
-      sound.add(EncodingPool.result(track));
-    }
+    draft.requireRoom(own, (long) (segmentBytes * DISK_MARGIN), workBytes(base.gopSeconds()));
+    List<SoundTrack> sound = EncodingPool.results(encodingSound);
+    Witness first = new Witness(from, base);
+    Witness next = new Witness(until, base);
+    Pass pass = new Pass(base, sharp, sound, from, until, List.of(first, next));
     int segments = from;
-    StringBuilder firstPixels = new StringBuilder();
-    String nextPixels = "";
     String pictureErrors;
-    try (SourceDecoder decoder = SourceDecoder.from(from, video, width(), work)) {
+    try (SourceDecoder decoder = SourceDecoder.from(first.wantedKey, video, width(), work)) {
       if (!sound.isEmpty() && video.times().jumps().map(ClockJumps::soundGoesOn).orElse(true)) {
         // Rounded, since sound often runs on for a packet or two.
         decoder.holdUntil(Math.round(sound.getFirst().seconds()));
       }
-      Witness witness = new Witness(from, firstPixels);
-      while (segments < Math.min(until, maxSeconds)
-          && take(decoder, segments, sharp, sound, witness)) {
-        SourceVideo.checkLength(++segments);
+      // A GOP that two parts share is read, and its base layer encoded, by both.
+      for (int key = first.wantedKey, read = key; key == read && key <= until; key += base.gopSeconds()) {
+        read += take(decoder, key, pass);
+        segments = Math.clamp(read, from, until);
+        SourceVideo.checkLength(segments);
         draft.progress().accept(segments - pool.underWay());
-      }
-      if (segments == until) {
-        for (RawSecond next : decoder.next().stream().toList()) {
-          nextPixels = next.digest().toString();
-        }
       }
       pictureErrors = decoder.confirm();
     }
@@ -138,29 +150,46 @@ public record VideoEncoding(
     for (int segment = from; segment < segments; segment++) {
       new SourceNote(draft.folder(), segment).delete();
     }
-    return new Made(segments, firstPixels.toString(), nextPixels);
+    return new Made(segments, first.pixels.toString(), next.pixels.toString());
   }
 
-  private TrialSizes trialSizes() throws IOException {
+  /** Whether the base layer is a {@link GopBase}. */
+  public static boolean hasGops(ClipEncoder encoder, LadderCalibration ladder) {
+    return encoder instanceof X264 && !ladder.earlier();
+  }
+
+  /** A decoded second's base picture and tiles are as large again, and so are x264's pictures. */
+  private long workBytes(int gopSeconds) {
+    return 3L
+        * video.picture().eyes()
+        * RawSecond.stripBytes(width())
+        * ROWS
+        * video.frameRate()
+        * Math.min(seconds(), EncodingPool.SECONDS_AT_ONCE + 2 * gopSeconds - 1);
+  }
+
+  private TrialSizes trialSizes(BaseCalibration base) throws IOException {
     Queue<long[][]> samples = new ConcurrentLinkedQueue<>();
     for (int second : LadderCalibration.samples(seconds())) {
-      pool.add(() -> tryOut(second).ifPresent(samples::add));
+      pool.add(1, () -> tryOut(second, base).ifPresent(samples::add));
     }
     pool.awaitAtMost(0);
     if (samples.isEmpty()) {
       // A seek can land after a short file's last key frame.
       samples.add(
-          tryOut(0).orElseThrow(() -> new BadInputException("none of its frames can be decoded")));
+          tryOut(0, base).orElseThrow(() -> new BadInputException("none of its frames can be decoded")));
     }
     return new TrialSizes(ladder.trials(), List.copyOf(samples));
   }
 
-  private Optional<long[][]> tryOut(int fromSecond) throws IOException {
+  private Optional<long[][]> tryOut(int fromSecond, BaseCalibration base) throws IOException {
     Optional<RawSecond> sample = SourceDecoder.sample(video, width(), work, fromSecond);
     if (sample.isEmpty()) {
       return Optional.empty();
     }
     RawSecond second = sample.get();
+    Future<BaseCalibration> sampled =
+        pool.job(() -> hasGops(encoder, ladder) ? base.sample(second) : base);
     List<Rendition> trials = ladder.trials();
     List<Future<List<List<byte[]>>>> rows =
         IntStream.range(0, ROWS)
@@ -175,65 +204,94 @@ public record VideoEncoding(
         }
       }
     }
+    EncodingPool.result(sampled);
     second.delete();
     return Optional.of(bytes);
   }
 
-  /** False at the end of the video. */
-  private boolean take(
-      SourceDecoder decoder,
-      int segment,
-      List<Rendition> sharp,
-      List<SoundTrack> sound,
-      Witness witness)
-      throws IOException {
-    SourceNote note = new SourceNote(draft.folder(), segment);
-    if (!draft.needs(segment) && !note.exists() && !witness.wants(segment)) {
-      return decoder.skip();
+  /** Reads one GOP, and returns its seconds, which are fewer at the end of the video. */
+  private int take(SourceDecoder decoder, int key, Pass pass) throws IOException {
+    int end = Math.min(key + pass.base.gopSeconds(), maxSeconds);
+    boolean wanted =
+        pass.witnesses.stream().anyMatch(witness -> witness.wants(key))
+            || IntStream.range(key, end)
+                .filter(pass::owns)
+                .anyMatch(it -> draft.needs(it) || new SourceNote(draft.folder(), it).exists());
+    List<Taken> gop = new ArrayList<>();
+    List<Object> sources = new ArrayList<>(List.of(pass.base, pass.sharp));
+    int segment = key;
+    while (!wanted && segment < end && decoder.skip()) {
+      segment++;
     }
-    Optional<RawSecond> second = decoder.next();
-    video.stamp().requireUnchanged();
-    if (second.isEmpty()) {
-      return false;
+    for (; wanted && segment < end; segment++) {
+      Optional<RawSecond> second = decoder.next();
+      video.stamp().requireUnchanged();
+      if (second.isEmpty()) {
+        break;
+      }
+      for (Witness witness : pass.witnesses) {
+        witness.see(key, second.get());
+      }
+      List<ByteBuffer> packets = new ArrayList<>();
+      for (SoundTrack track : pass.sound) {
+        packets.addAll(track.packets(segment));
+      }
+      gop.add(new Taken(segment, second.get(), packets));
+      sources.add(List.of(decoder.checksum(), Digest.of(Chunks.join(packets))));
     }
-    witness.see(segment, second.get());
-    List<ByteBuffer> packets = new ArrayList<>();
-    for (SoundTrack track : sound) {
-      packets.addAll(track.packets(segment));
-    }
-    Digest source = source(decoder.checksum(), sharp, packets);
-    if (draft.needs(segment) || note.contradicts(source)) {
-      note.write(source);
-      pool.add(() -> encode(second.get(), segment, sharp, packets));
-    } else {
-      second.get().delete();
-    }
-    return true;
-  }
-
-  /** A digest of all that a segment takes from the film. */
-  private static Digest source(long pixelChecksum, List<Rendition> sharp, List<ByteBuffer> sound) {
-    List<Digest> packets = sound.stream().map(packet -> Digest.of(packet.duplicate())).toList();
-    return Digest.of(List.of(pixelChecksum, sharp, packets).toString().getBytes(UTF_8));
-  }
-
-  private void encode(RawSecond second, int segment, List<Rendition> sharp, List<ByteBuffer> sound)
-      throws IOException {
-    Future<List<CodedTile>> base =
-        pool.job(new BaseEncoder(encoder, second, ladder, sound)::encodeAndMeasure);
-    List<Future<List<List<CodedTile>>>> rows =
-        IntStream.range(0, ROWS)
-            .mapToObj(
-                row -> pool.job(new RowEncoder(encoder, second, row, sharp)::encodeAndMeasure))
-            .toList();
-    List<CodedTile> tiles = new ArrayList<>(EncodingPool.result(base));
-    for (int level = 0; level < sharp.size(); level++) {
-      for (Future<List<List<CodedTile>>> row : rows) {
-        tiles.addAll(EncodingPool.result(row).get(level));
+    // Each segment's base layer depends on all that its GOP takes from the film.
+    Digest source = Digest.of(sources.toString().getBytes(UTF_8));
+    List<Taken> due = new ArrayList<>();
+    for (Taken each : gop) {
+      SourceNote note = new SourceNote(draft.folder(), each.segment);
+      if (pass.owns(each.segment) && (draft.needs(each.segment) || note.contradicts(source))) {
+        note.write(source);
+        due.add(each);
       }
     }
-    second.delete();
-    CodedTile.write(tiles, new SegmentFiles(draft.folder(), segment));
+    if (due.isEmpty()) {
+      gop.forEach(each -> each.second.delete());
+    } else {
+      pool.add(due.size(), () -> encode(gop, due, pass));
+    }
+    return segment - key;
+  }
+
+  private void encode(List<Taken> gop, List<Taken> due, Pass pass) throws IOException {
+    List<BasePicture> pictures =
+        EncodingPool.results(
+            gop.stream()
+                .map(each -> pool.job(() -> BasePicture.scale(each.second, pass.base.width())))
+                .toList());
+    int soundBytes = gop.stream().mapToInt(each -> Chunks.join(each.sound).length).sum();
+    Future<List<List<ByteBuffer>>> frames = pool.job(() -> pass.base.encode(pictures, soundBytes));
+    List<List<Future<List<List<CodedTile>>>>> rows =
+        due.stream().map(each -> sharpRows(each.second, pass.sharp)).toList();
+    List<Future<List<CodedTile>>> bases = new ArrayList<>();
+    for (Taken each : due) {
+      int place = gop.indexOf(each);
+      List<ByteBuffer> chunks = new ArrayList<>(EncodingPool.result(frames).get(place));
+      chunks.addAll(each.sound);
+      byte[] pack = Chunks.join(chunks);
+      bases.add(
+          pool.job(() -> pictures.get(place).measured(pack, encoder, pictures.getFirst(), place)));
+    }
+    for (int i = 0; i < due.size(); i++) {
+      List<CodedTile> tiles = new ArrayList<>(EncodingPool.result(bases.get(i)));
+      for (int level = 0; level < pass.sharp.size(); level++) {
+        for (Future<List<List<CodedTile>>> row : rows.get(i)) {
+          tiles.addAll(EncodingPool.result(row).get(level));
+        }
+      }
+      CodedTile.write(tiles, new SegmentFiles(draft.folder(), due.get(i).segment));
+    }
+    gop.forEach(each -> each.second.delete());
+  }
+
+  private List<Future<List<List<CodedTile>>>> sharpRows(RawSecond second, List<Rendition> sharp) {
+    return IntStream.range(0, ROWS)
+        .mapToObj(row -> pool.job(new RowEncoder(encoder, second, row, sharp)::encodeAndMeasure))
+        .toList();
   }
 
   private int seconds() {
