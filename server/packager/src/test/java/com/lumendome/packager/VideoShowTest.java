@@ -87,12 +87,17 @@ class VideoShowTest {
     for (int level = 0; level < LEVELS; level++) {
       ByteBuffer pack = ByteBuffer.wrap(Files.readAllBytes(show.pack(1, level)));
       List<ByteBuffer> frames = new ArrayList<>();
+      if (level == 0 && manifest.baseKeyOf(1) == 0) {
+        frames.addAll(Chunks.split(ByteBuffer.wrap(Files.readAllBytes(show.pack(0, 0))), RATE));
+      }
+      int leadInBytes = frames.size() * WIDTH * WIDTH / 2;
       // Backwards, since a tile must not need the one that was encoded before it.
       for (int tile = level == 0 ? 0 : TILES - 1; tile >= 0; tile--) {
         int size = level == 0 ? pack.limit() : index.size(tile, level);
         frames.addAll(TileFrames.split(format, level, pack.slice(index.offset(tile, level), size)));
       }
-      byte[] decoded = decode(frames);
+      byte[] all = decode(frames);
+      byte[] decoded = Arrays.copyOfRange(all, leadInBytes, all.length);
       assertThat(decoded).hasSameSizeAs(source);
       for (int tile = 0; tile < TILES; tile++) {
         int corner = tile / 12 * SIDE * WIDTH + tile % 12 * SIDE;

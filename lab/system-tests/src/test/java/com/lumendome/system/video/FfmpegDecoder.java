@@ -1,5 +1,6 @@
 package com.lumendome.system.video;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lumendome.player.headset.MediaSample;
@@ -17,12 +18,14 @@ import java.util.List;
 
 /** Stands in for a headset's decoders: ffmpeg, given nothing but what the player hands over. */
 public record FfmpegDecoder(Path folder) {
-  /** The luma of every frame, end to end. */
-  byte[] decode(VideoClip clip) throws IOException, InterruptedException {
+  /** The luma of every frame of a clip, end to end, after those that it may lean on. */
+  byte[] decode(List<VideoClip> before, VideoClip clip) throws IOException, InterruptedException {
     ByteArrayOutputStream stream = new ByteArrayOutputStream();
-    clip.frames().forEach(frame -> stream.writeBytes(bytes(frame.bytes())));
+    Stream.concat(before.stream(), Stream.of(clip))
+        .flatMap(each -> each.frames().stream())
+        .forEach(frame -> stream.writeBytes(bytes(frame.bytes())));
     Files.write(folder.resolve("clip.h264"), stream.toByteArray());
-    return run("-xerror -i clip.h264 -vf extractplanes=y -f rawvideo");
+    return run("-xerror -i clip.h264 -vf trim=start_frame=%d,extractplanes=y -fps_mode passthrough -f rawvideo".formatted(before.size() * clip.frames().size()));
   }
 
   /** Y, U and V of every frame, end to end. */

@@ -1,5 +1,6 @@
 package com.lumendome.system.video;
 
+import com.lumendome.player.headset.SegmentMedia;
 import static com.lumendome.system.video.CellFilm.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -57,8 +58,16 @@ class HeadsetDecodersIT {
     Viewing viewing =
         new Viewing(cluster.ticket("film", "ann"), cluster.address("s2"), cluster.address("s1"));
     List<PipedDecoder> decoders = new ArrayList<>();
+    List<VideoClip> bases = new ArrayList<>();
     try (HeadsetPlayer player = viewing.trust(cluster.authority()).decoders(3, 960).open()) {
       watchUntil(player, Pose.FRONT, () -> player.show().isPresent());
+      watchUntil(
+          player,
+          Pose.FRONT,
+          () -> {
+            player.media(bases.size()).map(SegmentMedia::base).ifPresent(bases::add);
+            return bases.size() == player.show().orElseThrow().length().toSeconds();
+          });
       assertThat(player.streams()).map(DecoderStream::width).containsExactly(384, 32, 32);
       for (DecoderStream stream : player.streams()) {
         decoders.add(new PipedDecoder(stream, pictures::add));
@@ -79,8 +88,8 @@ class HeadsetDecodersIT {
 
     Map<VideoClip, List<DecodedPicture>> byClip =
         pictures.stream().collect(Collectors.groupingBy(DecodedPicture::clip));
-    assertAreTheClipsOwn(byClip, true);
-    assertAreTheClipsOwn(byClip, false);
+    assertAreTheClipsOwn(byClip, bases);
+    assertAreTheClipsOwn(byClip, byClip.keySet().stream().filter(it -> it.level() > 0).toList());
   }
 
   @Test
@@ -88,19 +97,20 @@ class HeadsetDecodersIT {
     CellFilm.assertTheSampleRecordsIt(cluster, cluster.address("s1"), folder);
   }
 
-  /** The clips are of one size, so one run of ffmpeg decodes them one after another. */
-  private void assertAreTheClipsOwn(Map<VideoClip, List<DecodedPicture>> byClip, boolean base)
-      throws Exception {
-    List<VideoClip> clips =
-        byClip.keySet().stream().filter(it -> (it.level() == 0) == base).toList();
+  /** One run of ffmpeg decodes tiles one after another, or all base layers in the film's order. */
+  private void assertAreTheClipsOwn(
+      Map<VideoClip, List<DecodedPicture>> byClip, List<VideoClip> clips) throws Exception {
+    boolean base = clips.getFirst().level() == 0;
+    List<VideoClip> seen = byClip.keySet().stream().filter(it -> (it.level() == 0) == base).toList();
     List<MediaSample> frames = clips.stream().flatMap(clip -> clip.frames().stream()).toList();
     byte[] alone = ffmpeg.planes(frames.stream().map(MediaSample::bytes).toList());
-    assertThat(clips).isNotEmpty();
-    for (VideoClip clip : clips) {
+    assertThat(seen).isNotEmpty();
+    for (VideoClip clip : seen) {
       for (DecodedPicture picture : byClip.get(clip)) {
         long intoClip = picture.timeUs() % 1_000_000 * RATE / 1_000_000;
         int size = picture.planes().length;
-        int from = (clips.indexOf(clip) * RATE + (int) intoClip) * size;
+        int place = base ? (int) (picture.timeUs() / 1_000_000) : clips.indexOf(clip);
+        int from = (place * RATE + (int) intoClip) * size;
         assertThat(Arrays.equals(picture.planes(), 0, size, alone, from, from + size))
             .as("%s at %d", clip.area(), picture.timeUs())
             .isTrue();

@@ -169,6 +169,7 @@ class HeadsetIT {
     Launched.lumen(folder, "publish", "cluster.yaml", "film", "--video", "film.mkv").exitsWith(0);
     String ticket = cluster.ticket("film", "jo");
     SegmentMedia media;
+    VideoClip firstBase;
     List<MediaSample> sound = new ArrayList<>();
     Viewing viewing = new Viewing(ticket, cluster.address("s1")).trust(cluster.authority());
     // Before its start, a player has the first seconds in hand, for decoders to work ahead.
@@ -177,6 +178,7 @@ class HeadsetIT {
       assertThat(player.state()).isEqualTo(PlaybackState.WAITING);
       assertThat(player.show().orElseThrow().video().orElseThrow().frameRate()).isEqualTo(10);
       sound.addAll(player.media(0).orElseThrow().sound());
+      firstBase = player.media(0).orElseThrow().base();
       player.seek(Duration.ZERO);
       media =
           await()
@@ -203,7 +205,8 @@ class HeadsetIT {
                   90 - area.topDeg(),
                   clip.width(),
                   clip.height());
-      assertThat(psnrDb(ffmpeg.decode(clip), ffmpeg.run(source))).isGreaterThan(28);
+      byte[] luma = ffmpeg.decode(clip.level() == 0 ? List.of(firstBase) : List.of(), clip);
+      assertThat(psnrDb(luma, ffmpeg.run(source))).isGreaterThan(28);
       assertThat(clip.frames().stream().mapToLong(MediaSample::timeUs).max()).hasValue(1_900_000);
     }
     assertThat(sound.get(51).timeUs()).isEqualTo(1_020_000);
