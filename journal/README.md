@@ -137,7 +137,7 @@ the fix, what was tried in vain, and its test.
 | [A soak](soak.md) | Quality and memory over two hours of one region |
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |
 | [The next target](next-target.md) | Origins limit it first, once a region is lost |
-| [A base layer with GOPs](base-gops.md) | The old quality for two thirds of the bytes; a GOP is bounded by what a join must wait for |
+| [A base layer with GOPs](base-gops.md) | The old quality for two thirds of the bytes, and then a lower one; a GOP is bounded by what a join must wait for |
 | [A cushion of base layer](base-cushion.md) | What is due grows slowly to 9 s; filling it at the start cost too much |
 | [One way to measure](one-way-to-measure.md) | Changes are judged by their rate of failures beside a baseline, on an edge that is wired as the real one is |
 | [The mirror of base layers](base-mirror.md) | Every site holds every base layer that fits, and the rules for cold sites stay where they earn it |

@@ -40,7 +40,18 @@ The first guess was that a much poorer base layer would pay, since it is seen so
 | CRF 39 | 72 | 29.7 | 40.02 | 34.45 |
 | CRF 43 | 39 | 27.9 | 40.24 | 32.83 |
 
-Church and drive did the same. So the quality stays what it was. It is one CRF for the film: that at which sampled seconds, each encoded alone, take 105 kB. With 100 kB two of the three films were 0.15 dB under the old base layer. `--base-kbps` trades the worst frames for the rest.
+Church and drive did the same. So by itself the base layer can only get cheaper at the old quality. That is one CRF for the film: the one at which sampled seconds, each encoded alone, take 105 kB. With 100 kB two of the three films were 0.15 dB under the old base layer.
+
+Then tiles got B frames and became due earlier, which lifted the worst frames by 3 to 4 dB. Part of that is spent here: **the default is 60 kB,** which is about 2.2 dB poorer. With all those changes, and fireworks:
+
+| | 0.6.1 | 105 kB | 60 kB |
+|---|---|---|---|
+| drive: the share of the link that matches an untiled stream | | 0.52 | 0.43 |
+| church: the same | | 0.75 | 0.71 |
+| drive: worst 1% of frames at 960 frames a second | 33.6 | 37.6 | 36.0 |
+| church: the same | 32.3 | 35.7 | 35.0 |
+
+The price is the picture while registrars are down, when viewers get nothing else. `--base-kbps` buys it back. The tables below were made at 105 kB, so they show what the encoding gains and not what the lower quality does.
 
 ## How long a GOP
 

@@ -179,20 +179,12 @@ public final class PlayerRig implements Dialer, PlayerListener {
       long seed,
       List<String> sites,
       List<String> refuges,
-      Set<Ability> abilities, DecoderLimits decoders) {
+      Set<Ability> abilities,
+      DecoderLimits decoders) {
     this.show = show;
     PlayerConfig config =
         new PlayerConfig(
-            "ticket",
-            show.id(),
-            sites,
-            refuges,
-            5,
-            true,
-            true,
-            decoders,
-            null,
-            abilities);
+            "ticket", show.id(), sites, refuges, 5, true, true, decoders, null, abilities);
     player =
         new Player(
             config,

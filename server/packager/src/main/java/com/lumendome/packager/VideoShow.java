@@ -1,6 +1,5 @@
 package com.lumendome.packager;
 
-import com.lumendome.packager.encode.StoredBase;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +21,7 @@ import com.lumendome.packager.encode.EncodingPool;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
+import com.lumendome.packager.encode.StoredBase;
 import com.lumendome.packager.encode.VideoEncoding;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.source.FileStamp;

@@ -5,8 +5,8 @@ import static java.util.stream.Collectors.toList;
 import com.lumendome.media.Grid;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
-import com.lumendome.media.frames.FrameOrder;
 import com.lumendome.media.coding.BaseGops;
+import com.lumendome.media.frames.FrameOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -120,7 +120,9 @@ public final class DecodePlan {
       // Alone in its stream, so that the decoder gives each picture out as it goes in.
       return new H264Turns(width(decoder), height(decoder), 1, true);
     }
-    return decoder > 0 && takesTurns() ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames()) : null;
+    return decoder > 0 && takesTurns()
+        ? new H264Turns(width(decoder), height(decoder), slots(), hasBFrames())
+        : null;
   }
 
   boolean suits(int decoder, int level) {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * Chooses the frame that each decoder gets next. {@link BaseChain} does so for decoder 0. For the
  * others, a clip is one second of a tile, and must be decoded in order, so it holds one of a
  * decoder's slots from its first frame to its last. When no slot is free, the clip nearest its end
- * is decoded ahead to free one. A decoder gets the frames of one {@link FrameOrder group} with no others between. See journal/three-decoders.md.
+ * is decoded ahead to free one. A decoder gets the frames of one {@link FrameOrder group} with no
+ * others between. See journal/three-decoders.md.
  *
  * @param <T> what the caller keeps of a clip
  */

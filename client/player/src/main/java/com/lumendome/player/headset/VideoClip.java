@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One second of one picture: the whole sphere's base layer, or one sharp
- * tile. The player hands out one object for each, so a renderer may keep its decoders by identity.
+ * One second of one picture: the whole sphere's base layer, or one sharp tile. The player hands out
+ * one object for each, so a renderer may keep its decoders by identity.
  */
 public final class VideoClip {
   /**
@@ -77,8 +77,9 @@ public final class VideoClip {
 
   /**
    * H.264's access units in Annex B form, or AV1's temporal units, in the order of decoding, each
-   * with the time at which it is shown. The first is a key frame that holds its own headers, so start there even if its
-   * time has passed. A base layer may instead go on from the segment before; see {@link VideoFormat#baseGops}.
+   * with the time at which it is shown. The first is a key frame that holds its own headers, so
+   * start there even if its time has passed. A base layer may instead go on from the segment
+   * before; see {@link VideoFormat#baseGops}.
    */
   public List<MediaSample> frames() {
     List<MediaSample> samples = new ArrayList<>();

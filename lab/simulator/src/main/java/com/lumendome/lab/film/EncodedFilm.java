@@ -1,6 +1,5 @@
 package com.lumendome.lab.film;
 
-import com.lumendome.media.frames.TileFrames;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
@@ -15,6 +14,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.media.coding.BaseGops;
+import com.lumendome.media.frames.TileFrames;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.encode.Distortion;

@@ -100,7 +100,8 @@ class BaseGopsDecodingTest {
     }
     List<String> notes = new ArrayList<>();
     Manifest joined =
-        new Publisher(folder.resolve("joined")).publish(new JoinedShow(parts, 3, notes::add), _ -> {});
+        new Publisher(folder.resolve("joined"))
+            .publish(new JoinedShow(parts, 3, notes::add), _ -> {});
 
     assertThat(notes).isEmpty();
     assertThat(joined.baseKeyOf(3)).isZero();
@@ -108,7 +109,8 @@ class BaseGopsDecodingTest {
   }
 
   @Test
-  void aFilmThatChangesAllTheTimeHasAKeyFrameInEverySecond() throws IOException, InterruptedException {
+  void aFilmThatChangesAllTheTimeHasAKeyFrameInEverySecond()
+      throws IOException, InterruptedException {
     TinyFilms.make(
         folder, "-f lavfi -i color=gray:s=192x96:r=30:d=2,noise=alls=80:allf=t -qp 0 film.mp4");
     VideoShow maker = new VideoShow("a", folder.resolve("film.mp4"), _ -> {});

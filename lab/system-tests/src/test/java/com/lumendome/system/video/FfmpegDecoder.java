@@ -1,6 +1,5 @@
 package com.lumendome.system.video;
 
-import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.lumendome.player.headset.MediaSample;
@@ -15,6 +14,7 @@ import java.nio.ShortBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Stands in for a headset's decoders: ffmpeg, given nothing but what the player hands over. */
 public record FfmpegDecoder(Path folder) {
@@ -25,7 +25,9 @@ public record FfmpegDecoder(Path folder) {
         .flatMap(each -> each.frames().stream())
         .forEach(frame -> stream.writeBytes(bytes(frame.bytes())));
     Files.write(folder.resolve("clip.h264"), stream.toByteArray());
-    return run("-xerror -i clip.h264 -vf trim=start_frame=%d,extractplanes=y -fps_mode passthrough -f rawvideo".formatted(before.size() * clip.frames().size()));
+    return run(
+        "-xerror -i clip.h264 -vf trim=start_frame=%d,extractplanes=y -fps_mode passthrough -f rawvideo"
+            .formatted(before.size() * clip.frames().size()));
   }
 
   /** Y, U and V of every frame, end to end. */

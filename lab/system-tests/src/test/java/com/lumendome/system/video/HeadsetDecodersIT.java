@@ -1,6 +1,5 @@
 package com.lumendome.system.video;
 
-import com.lumendome.player.headset.SegmentMedia;
 import static com.lumendome.system.video.CellFilm.RATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -9,6 +8,7 @@ import com.lumendome.media.Pose;
 import com.lumendome.player.headset.DecoderStream;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.MediaSample;
+import com.lumendome.player.headset.SegmentMedia;
 import com.lumendome.player.headset.VideoClip;
 import com.lumendome.player.headset.Viewing;
 import com.lumendome.sample.DecodedPicture;
@@ -101,7 +101,8 @@ class HeadsetDecodersIT {
   private void assertAreTheClipsOwn(
       Map<VideoClip, List<DecodedPicture>> byClip, List<VideoClip> clips) throws Exception {
     boolean base = clips.getFirst().level() == 0;
-    List<VideoClip> seen = byClip.keySet().stream().filter(it -> (it.level() == 0) == base).toList();
+    List<VideoClip> seen =
+        byClip.keySet().stream().filter(it -> (it.level() == 0) == base).toList();
     List<MediaSample> frames = clips.stream().flatMap(clip -> clip.frames().stream()).toList();
     byte[] alone = ffmpeg.planes(frames.stream().map(MediaSample::bytes).toList());
     assertThat(seen).isNotEmpty();

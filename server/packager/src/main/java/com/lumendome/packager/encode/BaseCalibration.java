@@ -26,10 +26,10 @@ final class BaseCalibration {
   static final int JOIN_BYTES = 2 * Grid.sphereBytes(Grid.BASE_LEVEL);
 
   /**
-   * The usual quality is what this buys for a second that stands alone. With a poorer one, the worst
-   * frames get worse on slow decoders.
+   * The usual quality is what this buys for a second that stands alone. A poorer one leaves more
+   * for sharp tiles, and lowers the worst frames on slow decoders.
    */
-  private static final int LONE_SECOND_BYTES = 105_000;
+  private static final int LONE_SECOND_BYTES = 60_000;
 
   private static final List<Integer> LONGER_GOPS_S = List.of(2, 4);
 

@@ -1,10 +1,10 @@
 package com.lumendome.packager.encode;
 
-import java.util.ArrayList;
-import java.util.List;
 import com.lumendome.media.Grid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;

@@ -71,7 +71,8 @@ record GopBase(int width, int gopSeconds, double crf, int mostGopBytes) implemen
       frames = encodeAt(tried, seconds);
     }
     Path stream = seconds.getFirst().folder().resolve(BasePicture.STREAM);
-    try (FileChannel out = FileChannel.open(stream, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    try (FileChannel out =
+        FileChannel.open(stream, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       for (ByteBuffer frame : frames) {
         for (ByteBuffer rest = frame.duplicate(); rest.hasRemaining(); ) {
           out.write(rest);

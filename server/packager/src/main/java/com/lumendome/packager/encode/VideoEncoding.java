@@ -1,12 +1,12 @@
 package com.lumendome.packager.encode;
 
-import com.lumendome.media.Chunks;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.ROWS;
 import static com.lumendome.media.Grid.TOP_LEVEL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Chunks;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.origin.publishing.ShowDraft;
@@ -128,7 +128,9 @@ public record VideoEncoding(
         decoder.holdUntil(Math.round(sound.getFirst().seconds()));
       }
       // A GOP that two parts share is read, and its base layer encoded, by both.
-      for (int key = first.wantedKey, read = key; key == read && key <= until; key += base.gopSeconds()) {
+      for (int key = first.wantedKey, read = key;
+          key == read && key <= until;
+          key += base.gopSeconds()) {
         read += take(decoder, key, pass);
         segments = Math.clamp(read, from, until);
         SourceVideo.checkLength(segments);
@@ -177,7 +179,8 @@ public record VideoEncoding(
     if (samples.isEmpty()) {
       // A seek can land after a short file's last key frame.
       samples.add(
-          tryOut(0, base).orElseThrow(() -> new BadInputException("none of its frames can be decoded")));
+          tryOut(0, base)
+              .orElseThrow(() -> new BadInputException("none of its frames can be decoded")));
     }
     return new TrialSizes(ladder.trials(), List.copyOf(samples));
   }
