@@ -35,9 +35,13 @@ class LinkBudgetTest {
     LinkBudget budget = new LinkBudget(1e9, length);
     SplittableRandom random = new SplittableRandom(1);
     for (int tick = 0; tick < 400; tick++) {
-      long lateUs = random.nextLong(tickUs * 2 / 5);
-
-      assertThat(budget.open(tick * tickUs, tick * tickUs + lateUs)).isTrue();
+      long lateUs = random.nextLong(10_000);
+      if (!budget.open(tick * tickUs, tick * tickUs + lateUs)) {
+        // A short tick that began so late has taken this one in.
+        assertThat(tickUs).isLessThan(LinkBudget.TICK_US);
+        assertThat(budget.untilUs()).isGreaterThan(tick * tickUs + lateUs);
+        continue;
+      }
 
       budget.lead.tickTook(lateUs + 8_000);
       if (tick > 20) {
