@@ -72,6 +72,8 @@ the fix, what was tried in vain, and its test.
 | [Random fault schedules](random-fault-schedules.md) | Tame and wild schedules: what they found, and what they can miss |
 | [Run networks](run-networks.md) | Unnamed namespaces, so that the kernel does all cleaning up |
 | [Crowd](crowd.md) | Keep the crowd's own delays out of its measurements |
+| [A cheaper crowd](cheaper-crowd.md) | Drive the stock TLS engine through two buffers, and replay bids that are judged afterwards |
+| [Noisy hosts](noisy-hosts.md) | A paused edge loses only sharp tiles, about as many as its idle link; a starved crowd makes the stalls |
 | [Fleet at real size](fleet-at-real-size.md) | One command on each machine, with each crowd beside its site; and what 120 sites broke |
 | [Layout](layout.md) | Four folders, a server jar without the lab, and the node in nine layers |
 | [An origin's cost for a tile](origin-bundles.md) | A bundle is one task until it is slow, and one request to a bucket covers a pack's rows |
