@@ -29,6 +29,19 @@ For a *stage*, all but 16 tiles of the same tables were given a twelfth of their
 
 So on even films no ladder can gain over 0.4 dB, and this one takes half of that. A fourth close level gains 0.05 dB more, and costs a site with room 0.3. Levels for each tile, at equal slopes by solid angle, gain nothing: one rate factor is already nearly one slope, and the auction chooses each tile's level by its share of the view.
 
+The simulator then played such tables for 100 viewers with recorded heads, for 40 s, with the auction of 0.6.1. This is the ladder's gain by itself, in `worst5_db`; each cell is one pair of runs.
+
+| Film | Half the link | The whole link | 2.5 times the link |
+|---|---|---|---|
+| Church | +0.29 | +0.14 | -0.22 |
+| Drive | +0.38 | +0.14 | -0.06 |
+| Busker | +0.41 | +0.03 | |
+| Church as a stage | -0.08 | +0.04 | |
+
+That is about 5% of half the link. The stage's row was a surprise, and with credit by difficulty it was still -0.02 dB. Recorded heads seldom face that stage. Concert heads do, and gained 1.02 dB on half the link, from 37.77 to 38.79.
+
+The trials use the encoder's quick settings, and levels 1 to 3 its thorough ones, which came later. So those levels cost about a sixth less than the rates here, and level 4 is 2.3 to 2.9 times level 3, about 4 to 5 dB above it.
+
 ## One size of tile
 
 From 5,760 pixels on, levels 1 and 2 had half the width. This is the PSNR of 12 tiles of each of two 8K mosaics, for a rate of the whole sphere.

@@ -63,11 +63,11 @@ The guess had been a tenth. But the auction already buys a tile at the rim cheap
 
 | | Link saved | How it is known | Work |
 |---|---|---|---|
-| 1. Anchors, only for tiles that they save a third of | 40% on the church, 0 to 5% on others | Simulated | The format, the protocol, the auction and both players. They resemble US patent 9,832,463 |
+| 1. Anchors | 40% on the church, 0 to 5% on others | Simulated | The format, the protocol, the auction and both players. They resemble US patent 9,832,463 |
 | 2. Half the base layer's picture again | 7 to 8% | Simulated at 2.3 dB less: 0.6 and 0.5 dB on the church and the busker, whose worst 1% of frames lost 0.0 and 0.4 | None: `--base-kbps`. It shows whenever viewers have only the base layer |
 | 3. Send a tile's later frames only while it is in view, and skip the B frames of its past | At most 6% | The ledger | A hash for each group of frames, and a sale in two steps |
 | 4. A quantizer for each line of a tile | 2 to 4% | The model | The encoder alone. But the index and the scorer know one error for each tile, and would report a loss |
 | 5. Rows of 42, 18 and 30 degrees | 2% | The model | Every part that knows the grid |
 | 6. One proof for a lot's tiles | At most 1.6% | The ledger | The protocol |
 
-Items 2 to 6 together come to under a fifth. Before any of it, get a camera's master of a real concert: its noise may end the anchors' gain, and its dark hall will change every row of the ledger.
+Items 2 to 6 together come to about a fifth. Before any of it, get a camera's master of a real concert: its noise may end the anchors' gain, and its dark hall will change every row of the ledger.

@@ -191,3 +191,11 @@ The outside cases were not all played on 0.7.0, so more of them may need a copy.
 | `SeatRushTest.fourHundredViewersEnterTheAuctionOverFourClearings` | `fourHundredViewersEnterTheAuctionOverATenthOfASecond` | As strict: 100 in each long tick, and 50 in each short one |
 | `EdgeMemoryTest.theHeapFollowsTheAudienceAndItsIndexes` | `theUsualHeapFollowsTheAudienceAndLeavesRoomToGrow` | It tested the deleted `HeapTarget`. The limit of the heap is still asserted |
 | `EdgeMemoryTest.aFullSizeEdgeWithAMachineOfItsOwnTouchesItsWholeHeapBeforeViewersCome` | `aFullSizeEdgeWithAMachineOfItsOwnTouchesItsUsualHeapBeforeViewersCome` | As strict: the same three cases, with exact sizes |
+
+## A film's levels and sound
+
+| Test | Change | Verdict |
+|---|---|---|
+| `EarlierEncodingTest.aRepeatedFilmsShowsOfBothEarlierReleasesAreMended` | Now `...OfEveryEarlierEncodingAreMended`, which mends three | Stricter |
+| `UntiledRivalIT`, the rival's rate | 0.96 Mbps of picture in place of 1.02, since the sound takes more | The same tolerance |
+| `SourcePictureTest.theLevelsKeepTheDetailUpTo8K` | New H.264 shows have one width | The old widths are still asserted for AV1 and for earlier encodings |

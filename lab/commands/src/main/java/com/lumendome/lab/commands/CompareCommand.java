@@ -59,7 +59,7 @@ final class CompareCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "F",
       description =
-          "Default: 1, then 1.5, 2 and 3 until a policy matches the first; against 'untiled', also 0.5 and 0.7.")
+          "Default: 1, then 1.5, 2 and 3 until a policy matches the first; against 'untiled', also 0.4 and 0.6.")
   @Nullable List<Double> linkScales;
 
   @Option(

@@ -39,7 +39,7 @@ public final class Sweep {
     public static final Links USUAL = new Links(List.of(1.5, 2., 3.), true);
 
     /** Tiles should need less than an untiled stream does. */
-    public static final Links AGAINST_UNTILED = new Links(List.of(0.5, 0.7, 1.5, 2., 3.), true);
+    public static final Links AGAINST_UNTILED = new Links(List.of(0.4, 0.6, 1.5, 2., 3.), true);
 
     public static Links exactly(List<Double> scales) {
       return new Links(scales, false);
