@@ -14,7 +14,7 @@ Peak resident memory in MB, with the tiles in it. These are single runs.
 |---|---|---|
 | `reference-aligned`, far | 2,514 | 1,675 |
 | The on-demand failover | 2,663 | 1,736 |
-| 9,000 viewers | 4,643 | 3,208 |
+| 9,000 viewers | 4,643 | 3,423 |
 
 ## Collectors
 

@@ -22,6 +22,36 @@ The tick moves the median, the sharp burst the p99, and the base layer the longe
 
 The simulator overstates what a burst costs. On real processes with 2,000 near viewers, short bursts made 14,500 writes a second against 9,700, and the network threads took 1.69 cores against 1.70. Less the crowd's lateness, the p99 was 24 ms against 26, and the longest 42 against 54. That is one run each.
 
+## On real processes
+
+Each row is one `./lumen run` on 32 cores that ran nothing else. The premiere is `reference-aligned.yaml` for 26 s on the far network, with four cores for the edge. The failover is [the on-demand one](bugs/slow-regrants.md). The big site has 9,000 viewers on 12 cores. No run stalled or broke a promise.
+
+| Scenario | Version | Regrant p50, ms | p99 | Longest | Longest less the crowd | Longest clearing | `worst5_db` | Ready p99, ms | Cores |
+|---|---|---|---|---|---|---|---|---|---|
+| Premiere | 0.6.1 | 27 | 57 | 121 | | 14 | 35.30 | 372 | 1.94 |
+| | | 28 | 57 | 93 | | 31 | 34.83 | 508 | 2.02 |
+| | Today's, with the long tick | 23 | 46 | 86 | 84 | 16 | 36.34 | 239 | 1.64 |
+| | Short, on an earlier build | 16 | 48 | 114 | 112 | 15 | 36.24 | 343 | 2.02 |
+| | **Short** | 16 | 37 | 67 | 65 | 24 | 34.37 | 574 | 1.96 |
+| | Short, three network threads | 18 | 41 | 100 | 73 | 22 | 34.90 | 474 | 2.10 |
+| | | 16 | 35 | 82 | 80 | 14 | 34.81 | 439 | 2.06 |
+| Failover | 0.6.1 | 24 | 56 | 125 | | 24 | 35.04 | 308 | 3.02 |
+| | | 25 | 57 | 202 | | 20 | 35.02 | 292 | 3.10 |
+| | Short, on an earlier build | 14 | 36 | 76 | 74 | 16 | 35.40 | 271 | 3.08 |
+| | **Short** | 15 | 39 | 104 | 102 | 20 | 35.07 | 260 | 3.26 |
+| | Short, three network threads | 14 | 38 | 141 | 92 | 18 | 35.36 | 281 | 2.99 |
+| Big site | 0.6.1 | 30 | 91 | 324 | | 38 | 36.19 | 253 | 9.89 |
+| | | 32 | 243 | 597 | | 24 | 35.46 | 265 | 10.31 |
+| | **Short** | 19 | 74 | 330 | 291 | 28 | 35.81 | 227 | 10.42 |
+
+The runs of 0.6.1 are from another hour, and its first two scenarios ran side by side. Its crowd also left all at once, which lengthens regrants, so not all of the difference is the tick's. One more run of the big site lost 177 s to its host, and scored 30.31 dB with a p99 of 422 ms.
+
+**The aim is missed.** The p99 is just above 35 ms at full sites, and four of their seven runs had a regrant of 100 ms or more. The big site misses all three limits.
+
+**The premiere may pay for it in its join.** Three of its four runs with the short tick scored 1.4 to 2 dB below the one with the long tick, and their viewers were ready later. 0.6.1 scored as low when it shared the machine. All 2,000 join within 2 s, and a twentieth of this run is 1.3 s. The likely cause is that the edge takes 20% more CPU there, and so passes the point at which sharp tiles give way to handshakes. That was not traced. If it holds, tick long while callers wait.
+
+Three network threads on four cores wait less for a core than four do, but gained nothing clear, so there are still four.
+
 ## What lost
 
 | Option | Why not |
