@@ -8,6 +8,8 @@ the fix, what was tried in vain, and its test.
 |---|---|
 | [First version](first-version.md) | What `v0.1.0` had to meet, and the runs that led to it |
 | [Auction](auction.md) | One price for the link, with credit in place of money |
+| [The auction on real films](hard-pictures.md) | Credit allows for hard tiles, and lots are due 30 ms early; little else is left to win |
+| [Viewers' own links](own-links.md) | Bid beside the view when a correction would be slow, and share the link between two segments at one price |
 | [Grant length](grant-length.md) | A grant lasts a tick, not a round |
 | [Prediction](prediction.md) | Bid for the likeliest view and again when surprised, not the true odds |
 | [Natural heads](natural-heads.md) | Follow a turn along a bell, defer by the round trip, and let lively heads spend a tenth more |

@@ -88,7 +88,23 @@ AV1 has eight reference pictures, and SVT-AV1 uses most of them for one tile, so
 Chromium's software decoder is fast enough. In two runs of [the turning script](three-decoders.md#in-chromium) over the footage in AV1, it drew 30 frames a second, and a turn was sharp after a median of 277 and 237 ms.
 The p90 was 829 and 391 ms, worse than with H.264's mosaic, and was not looked into. A tile's delay had a median of 30 and 36 ms, and a p95 of 72 and 68.
 
-On a slow device AV1 is the worse choice. The cause is that a full site sends a segment's tiles just before it begins. A bid that asked for them half a second sooner should win most of that back, but the protocol has no field for it. That is the next thing to try.
+On a slow device AV1 is the worse choice. The cause is that a full site sends a segment's tiles just before it begins. So a player with slow decoders now names `early`, and its AV1 tiles are due 250 ms ahead in all.
+These are simulations of two [light tables](hard-pictures.md), decoded as AV1 is:
+
+| Frames a second | Due ahead, ms | `worst5_db` | Worst 1% of frames |
+|---|---|---|---|
+| 960 | 30 | 32.86 | 27.46 |
+| 960 | 700 | 34.70 | 29.96 |
+| 1,920 | 30 | 36.71 | 29.09 |
+| 1,920 | 200 | 37.39 | 34.58 |
+| 1,920 | 350 | 37.23 | 34.97 |
+| 1,920 | 500 | 37.04 | 34.87 |
+| 3,840 | 30 | 37.65 | 33.01 |
+| 3,840 | 200 | 37.55 | 35.62 |
+| 7,680 | 30 | 37.80 | 35.53 |
+| 7,680 | 120 | 37.69 | 35.83 |
+
+One lead serves from 1,920 to 5,000 frames a second, so a word among the abilities is enough. A number would have lengthened the hello, which older sites refuse. At 960 no lead saves AV1, so such a player still takes H.264. The browser page does not know its decoders' speed, and asks for no lead.
 
 ## A title in both codecs
 
