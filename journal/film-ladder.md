@@ -66,3 +66,21 @@ AV1 and scaled levels are still decoded.
 ## Sound
 
 Opus at 96 kb/s is a rate for background listening. The default is now 160, which nobody here has listened to: it is a judgement. It takes 8 kB/s more, which is 1.4% of a share and 2.9% of half a share. The untiled rival pays the same.
+
+## With the other remedies
+
+On the five held-out 4K films, the share of the link that matches an untiled stream fell from 0.90 to 0.55; [the manual](../docs/results/quality.md#against-an-untiled-stream) has each. The goal of 0.5 is missed, and [the ledger](link-ledger.md) says what is left. These are steps on the way, in one run each.
+
+| Share of the link that matches | Drive, concert heads | Choir, concert heads | Parade, concert heads |
+|---|---|---|---|
+| Release 0.6.1 | 0.68 | 0.93 | 0.84 |
+| Credit by difficulty, early tiles, B frames, this ladder and better sound | 0.57 | | |
+| And a base layer in GOPs, of 106 to 110 kB a second with its sound | 0.52, modelled | 0.65 | 0.59 |
+| And that base layer at 63 to 65 kB a second | 0.43, modelled | 0.62 | 0.53 |
+
+The last row of the choir and the parade also has a quicker tile encoder, which costs about 2% of the tiles' bytes. The smaller base layer was chosen on tables of the drive and the church, but the parade's 0.59 had been seen by then.
+It is a trade. With decoders of 960 frames a second, the drive's worst 1% of frames had 37.6 dB with the larger base layer, 36.0 with the smaller, and 33.6 in 0.6.1.
+
+**The pictures.** A model looked at one frame of the orchestra, four tiles wide. Level 2, which half a share buys, could hardly be told from the untiled stream: both smooth the seats and the fingers, and no seam showed. The base layer is plainly poor. The conductor's face is a smear, and far players vanish.
+
+**Publishing is not cheaper.** The encoder's own PSNR paid for a slower preset, and the five films took 5% more core-seconds than in 0.6.1, though not side by side. From 5,760 pixels on it will be more, since levels 1 and 2 now have all their pixels. That was not measured.

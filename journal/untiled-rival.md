@@ -3,7 +3,7 @@
 **The problem.** On real video we published that the strongest rival needs 1.8 times our link. But that rival has our tiles, and so our key frame in every tile every second, our lack of B frames, and our base layer.
 A service would send one plain stream. Two independent model studies measured that with scripts of their own: one had us at 0.78 to 0.97 of its link, and the other had us lose on three films of four. The project could reproduce neither.
 
-**The result.** At 4K we need 0.90 of the plain stream's link and at 8K 0.79, and on most films more than all of it to match its worst 1% of frames. [The manual](../docs/results/quality.md#against-an-untiled-stream) has each film. Any remedy is now to be judged by that figure.
+**The result.** At 4K we need 0.90 of the plain stream's link and at 8K 0.79, and on most films more than all of it to match its worst 1% of frames. That was [release 0.6.1](#release-061-film-by-film), and [the manual](../docs/results/quality.md#against-an-untiled-stream) has today's. Any remedy is now to be judged by that figure.
 
 ## The films
 
@@ -87,3 +87,51 @@ The first 8K film gave 0.70, and the second 0.91, so the guess that tiles always
 ## Measuring a remedy
 
 A change to the auction or the predictor needs only the simulations. For a change to the encoding, write the film's table from a prototype, and give it as `tiles`. A table cannot say that a tile needs an anchor, or that a base layer needs the seconds before it.
+
+## Release 0.6.1, film by film
+
+Each figure is the mean of seeds 1001 and 1002. Both sides had sound of 96 kb/s, so the stream had 4.55 Mbps of picture.
+
+| Film | Heads | The stream's width | `worst5_db`, untiled | `worst5_db`, `lumen` | Share of the link that matches |
+|---|---|---|---|---|---|
+| Choir | concert | 3,360 | 41.58 | 42.07 | 0.93 |
+| Choir | recorded | 3,360 | 41.58 | 41.87 | 0.96 |
+| Parade | concert | 3,840 | 41.33 | 42.48 | 0.84 |
+| Parade | recorded | 3,360 | 40.99 | 41.59 | 0.92 |
+| Orchestra | concert | 3,840 | 40.35 | 41.08 | 0.91 |
+| Orchestra | recorded | 3,840 | 40.23 | 40.52 | 0.96 |
+| Fireworks | concert | 3,840 | 45.91 | 47.77 | 0.78 |
+| Fireworks | recorded | 3,840 | 45.84 | 46.87 | 0.86 |
+| Club | concert | 3,840 | 44.90 | 45.75 | 0.89 |
+| Club | recorded | 3,840 | 44.77 | 45.33 | 0.93 |
+| Choir, 8K | concert | 4,800 | 34.53 | 35.28 | 0.91 |
+| Choir, 8K | recorded | 4,800 | 34.48 | 35.34 | 0.89 |
+| Parade, 8K | concert | 6,720 | 35.36 | 37.56 | 0.70 |
+| Parade, 8K | recorded | 6,720 | 35.21 | 37.78 | 0.67 |
+
+These are the [other measures](../docs/reference/measures.md#other-measures-of-the-picture), on the same link. In its worst frames `lumen` mostly loses.
+
+| Film | Heads | Solid angle, untiled | Solid angle, `lumen` | Worst 1%, untiled | Worst 1%, `lumen` | SSIM of the worst 5%, untiled | SSIM of the worst 5%, `lumen` |
+|---|---|---|---|---|---|---|---|
+| Choir | concert | 41.47 | 42.15 | 41.33 | 39.70 | 0.9847 | 0.9871 |
+| Choir | recorded | 41.52 | 42.13 | 41.20 | 39.84 | 0.9848 | 0.9869 |
+| Parade | concert | 41.34 | 42.66 | 40.94 | 40.29 | 0.9869 | 0.9892 |
+| Parade | recorded | 40.98 | 41.91 | 40.15 | 39.56 | 0.9860 | 0.9876 |
+| Orchestra | concert | 40.37 | 41.41 | 40.03 | 38.34 | 0.9835 | 0.9854 |
+| Orchestra | recorded | 40.21 | 40.92 | 39.66 | 38.30 | 0.9832 | 0.9841 |
+| Fireworks | concert | 45.81 | 47.89 | 45.31 | 45.92 | 0.9901 | 0.9931 |
+| Fireworks | recorded | 45.84 | 47.13 | 45.20 | 45.35 | 0.9903 | 0.9922 |
+| Club | concert | 44.92 | 45.87 | 44.61 | 43.80 | 0.9868 | 0.9881 |
+| Club | recorded | 44.82 | 45.44 | 44.55 | 43.72 | 0.9866 | 0.9874 |
+| Choir, 8K | concert | 34.48 | 35.38 | 34.32 | 32.79 | 0.9535 | 0.9590 |
+| Choir, 8K | recorded | 34.48 | 35.43 | 34.29 | 33.18 | 0.9528 | 0.9602 |
+| Parade, 8K | concert | 35.10 | 37.58 | 35.00 | 35.51 | 0.9638 | 0.9754 |
+| Parade, 8K | recorded | 34.85 | 37.53 | 34.94 | 35.96 | 0.9640 | 0.9760 |
+
+These are the geometric means of the share of the link that matches, in each measure.
+
+| Films | `worst5_db` | Solid angle | Worst 1% of frames | `mean_db` | SSIM of the worst 5% |
+|---|---|---|---|---|---|
+| 4K | 0.90 | 0.87 | 1.12 | 0.84 | 0.87 |
+| 8K | 0.79 | 0.77 | 1.06 | 0.74 | 0.78 |
+| All | 0.86 | 0.84 | 1.10 | 0.81 | 0.85 |
