@@ -25,6 +25,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.pacing.Urgency;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.netty.channel.EventLoopGroup;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
@@ -48,7 +49,8 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
   private static final long CLOSE_WAIT_US = 2_000_000;
 
   private final CacheThread thread = new CacheThread();
-  private final SourceClient sources = new SourceClient(thread, thread::gather);
+  private final FetchThreads fetchThreads;
+  private final SourceClient sources;
   private final List<DiskThreads> disks;
   private final CacheMachine machine;
   private final long diskLimitBytes;
@@ -67,6 +69,8 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
       MeterRegistry meters,
       HealthPort health) {
     diskLimitBytes = limits.diskBytes();
+    fetchThreads = new FetchThreads(limits.linkBytesPerSecond());
+    sources = new SourceClient(fetchThreads, thread, thread::gather);
     disks = folders.stream().map(it -> new DiskThreads(new CacheFolder(it), thread)).toList();
     OffHeapSlabs slabs = new OffHeapSlabs(task -> afterReaders.execute(() -> thread.execute(task)));
     machine =
@@ -75,6 +79,11 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
             new CachePorts(sources, List.copyOf(disks), slabs, thread::gather, health, meters),
             MachineLoop.nowUs());
     thread.start(machine);
+  }
+
+  /** A source whose sockets lie on these threads has its bytes hashed where they arrive. */
+  public EventLoopGroup fetchThreads() {
+    return fetchThreads.group;
   }
 
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */
@@ -142,6 +151,11 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
   @Override
   public double sharpBytesPerSecond(double sendingBytesPerSecond) {
     return machine.sharpBytesPerSecond(sendingBytesPerSecond);
+  }
+
+  @Override
+  public long fetchesLateUs() {
+    return machine.fetchesLateUs();
   }
 
   @Override
@@ -262,11 +276,6 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
     return (long) (bytes * segments);
   }
 
-  /** The most that indexes have taken of the heap. */
-  public long mostIndexBytes() {
-    return machine.mostIndexBytes();
-  }
-
   /** From all remote sources, since the start. */
   public BaseSupply baseSupply(Digest id, int segment) {
     return machine.baseSupply(id, segment);
@@ -304,7 +313,7 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
   public void close() {
     thread.execute(machine::saveDiskIndexes);
     thread.close();
-    sources.close();
+    fetchThreads.close();
     disks.forEach(DiskThreads::stop);
     long untilUs = MachineLoop.nowUs() + CLOSE_WAIT_US;
     disks.forEach(disk -> disk.awaitWrites(untilUs));

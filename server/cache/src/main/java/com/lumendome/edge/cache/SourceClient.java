@@ -11,7 +11,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
 import com.lumendome.transport.pacing.SourceLoad;
 import com.lumendome.transport.pacing.Urgency;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import com.lumendome.transport.MachineLoop;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -19,30 +19,24 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /** Makes the machine's requests of {@link Source}s, and checks what they send. */
-final class SourceClient implements SourcePort, AutoCloseable {
-  /** One hashes about 1.5 GB a second. */
-  private static final int SHARP_VERIFIERS = 3;
-
-  private static final int BASE_VERIFIERS = 2;
-
-  // What is in flight bounds their queues. The base layer does not wait in that of sharp tiles.
-  private final ExecutorService baseVerifiers = verifiers(BASE_VERIFIERS);
-  private final ExecutorService sharpVerifiers = verifiers(SHARP_VERIFIERS);
-
+final class SourceClient implements SourcePort {
+  private final FetchThreads threads;
   private final Map<String, Source> sources = new HashMap<>();
   private final AnswerBuffers buffers = new AnswerBuffers();
   private final Executor machine;
 
   private final Executor inbox;
 
-  /** Both run tasks on the machine's thread, which {@code inbox} wakes once for many. */
-  SourceClient(Executor machine, Executor inbox) {
+  /** That an answer has waited for the machine's thread, which owns it, in this tick. */
+  private long longestHandoverUs;
+
+  /** The last two run tasks on the machine's thread, which {@code inbox} wakes once for many. */
+  SourceClient(FetchThreads threads, Executor machine, Executor inbox) {
+    this.threads = threads;
     this.inbox = inbox;
     this.machine = machine;
   }
@@ -57,7 +51,23 @@ final class SourceClient implements SourcePort, AutoCloseable {
       String name, Wanted wanted, Stripes stripes, Urgency urgency, Consumer<Answer> reply) {
     get(source(name), wanted, stripes, urgency)
         .exceptionally(SourceClient::failed)
-        .thenAccept(answer -> inbox.execute(() -> reply.accept(answer)));
+        .thenAccept(answer -> hand(inbox, answer, reply));
+  }
+
+  @Override
+  public long lateUs() {
+    long lateUs = Math.max(threads.lateUs(), longestHandoverUs);
+    longestHandoverUs = 0;
+    return lateUs;
+  }
+
+  private void hand(Executor way, Answer answer, Consumer<Answer> reply) {
+    long cameAtUs = MachineLoop.nowUs();
+    way.execute(
+        () -> {
+          longestHandoverUs = Math.max(longestHandoverUs, MachineLoop.nowUs() - cameAtUs);
+          reply.accept(answer);
+        });
   }
 
   @Override
@@ -74,7 +84,7 @@ final class SourceClient implements SourcePort, AutoCloseable {
                 Failures.causeOf(failure) instanceof Refusal
                     ? new Answer.Pong(SourceLoad.UNKNOWN)
                     : failed(failure))
-        .thenAccept(answer -> machine.execute(() -> reply.accept(answer)));
+        .thenAccept(answer -> hand(machine, answer, reply));
   }
 
   @Override
@@ -103,22 +113,22 @@ final class SourceClient implements SourcePort, AutoCloseable {
                   file.apply(Part.CATALOG, stripes.ofLargeFile())
                       .exceptionallyCompose(SourceClient::notMissing),
                   (manifest, catalog) -> Verifier.showFiles(show, manifest, catalog),
-                  baseVerifiers);
+                  threads);
       case Wanted.Head(_, int segment) ->
           file.apply(segment + "/index", stripes.ofIndex())
               .thenCombineAsync(
                   file.apply(segment + "/0.pack", stripes.ofLargeFile()),
                   this::head,
-                  baseVerifiers);
+                  threads);
       case Wanted.Tiles tiles when stripes.ofLargeFile() > 1 ->
           file.apply(tiles.segment() + "/0.pack", stripes.ofLargeFile())
-              .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), baseVerifiers);
+              .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), threads);
       case Wanted.Tiles tiles ->
           source
               .get(Part.of(tiles).with(urgency), buffers::take)
               .thenApplyAsync(
                   bytes -> Verifier.tiles(tiles, bytes),
-                  tiles.which().sharp() ? sharpVerifiers : baseVerifiers);
+                  threads);
     };
   }
 
@@ -145,15 +155,5 @@ final class SourceClient implements SourcePort, AutoCloseable {
 
   private Source source(String name) {
     return Objects.requireNonNull(sources.get(name), name);
-  }
-
-  private static ExecutorService verifiers(int count) {
-    return Executors.newFixedThreadPool(count, new DefaultThreadFactory("cache-verify", true));
-  }
-
-  @Override
-  public void close() {
-    baseVerifiers.shutdownNow();
-    sharpVerifiers.shutdownNow();
   }
 }

@@ -45,6 +45,7 @@ import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.transport.MachineLoop;
+import com.lumendome.transport.client.NodeClient;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -55,6 +56,7 @@ public final class EdgeServer {
   private final Node node;
   private final NodeTickets tickets;
   private final Cache cache;
+  private final NodeClient fetchClient;
   private final StoreSources stores;
   private final FeedingWire feeding;
   private final SiteDriver driver;
@@ -90,6 +92,7 @@ public final class EdgeServer {
                 outbox::afterWrites,
                 node.metrics(),
                 new CacheHealth(node.parts())));
+    fetchClient = node.client().on(cache.fetchThreads());
     stores = node.own(new StoreSources());
     feeding = node.own(new FeedingWire(node, cache::serve));
     useSources(node.cluster());
@@ -217,7 +220,7 @@ public final class EdgeServer {
   private void useSources(ClusterFile cluster) {
     cache.useStores(stores.sources(cluster.settings().store().urls()));
     cache.useOrigins(
-        NodeSource.all(node.client(), cluster.origins().stream().map(Member::id).toList()));
+        NodeSource.all(fetchClient, cluster.origins().stream().map(Member::id).toList()));
     SitePlan plan = new SitePlan(cluster, node.id());
     FeedingFleet fleet = plan.feedingFleet();
     cache.useSites(fleet, feeding.sources(fleet.otherNodes()));

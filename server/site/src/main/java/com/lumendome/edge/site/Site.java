@@ -460,7 +460,7 @@ public final class Site implements PeerMachine {
 
   /** Says, before a tick, how long the oldest burst that is not yet written has waited for CPU. */
   public void writesBehind(long waitedUs) {
-    cpu.writesBehind(waitedUs);
+    cpu.writesBehind(Math.max(waitedUs, ports.library().fetchesLateUs()));
   }
 
   /** Says how many of the machine's cores the site's thread, its shards and its writers use. */

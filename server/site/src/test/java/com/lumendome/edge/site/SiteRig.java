@@ -91,6 +91,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   /** Whether the cache has a segment's base layer, when it is asked with so much slack. */
   BiPredicate<Integer, Long> fetched = (_, _) -> true;
 
+  long fetchesLateUs;
   boolean registrarUp = true;
   boolean storesUp = true;
   boolean hasShow = true;
@@ -322,6 +323,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
         registrar.receive(id, requests.remove(), nowUs);
       }
     }
+  }
+
+  @Override
+  public long fetchesLateUs() {
+    return fetchesLateUs;
   }
 
   @Override

@@ -23,6 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import io.netty.channel.EventLoopGroup;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -50,15 +52,26 @@ public final class NodeClient {
 
   private final Map<Kind, Bundler> bundlers = new ConcurrentHashMap<>();
   private final Network network;
+  private final Function<Member, CompletableFuture<Channel>> connector;
   private final Map<Member, HttpPool> pools = new ConcurrentHashMap<>();
 
   public NodeClient(Network network) {
+    this(network, network::connect);
+  }
+
+  private NodeClient(Network network, Function<Member, CompletableFuture<Channel>> connector) {
     this.network = network;
+    this.connector = connector;
   }
 
   /** A client that shares no connection with this one. */
   public NodeClient apart() {
     return new NodeClient(network);
+  }
+
+  /** The same, whose answers are read on these threads. */
+  public NodeClient on(EventLoopGroup threads) {
+    return new NodeClient(network, target -> network.connect(target, threads));
   }
 
   public CompletableFuture<byte[]> get(String node, String path, int stallMs) {
@@ -196,8 +209,8 @@ public final class NodeClient {
   }
 
   private CompletableFuture<Channel> dial(Member target) {
-    return network
-        .connect(target)
+    return connector
+        .apply(target)
         .thenCompose(channel -> network.secure(channel, target))
         .thenApply(NodeClient::prepare);
   }

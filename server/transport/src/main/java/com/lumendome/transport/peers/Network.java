@@ -66,19 +66,24 @@ public final class Network implements AutoCloseable {
 
   /** Opens a TCP connection, which must pass {@link #secure} before it is used. */
   public CompletableFuture<Channel> connect(Member target) {
-    return names.resolve(target.address()).thenCompose(at -> connect(target.address(), at));
+    return connect(target, group);
+  }
+
+  /** The same for a connection that other threads are to serve. */
+  public CompletableFuture<Channel> connect(Member target, EventLoopGroup threads) {
+    return names.resolve(target.address()).thenCompose(at -> connect(target.address(), at, threads));
   }
 
   /** Excludes the start of closing, since Netty logs stack traces for a dial on ended threads. */
   private synchronized CompletableFuture<Channel> connect(
-      Address address, InetSocketAddress resolved) {
-    if (group.isShuttingDown()) {
+      Address address, InetSocketAddress resolved, EventLoopGroup threads) {
+    if (group.isShuttingDown() || threads.isShuttingDown()) {
       return CompletableFuture.failedFuture(new IOException("this node is stopping"));
     }
     CompletableFuture<Channel> connected = new CompletableFuture<>();
     ChannelFuture attempt =
         new Bootstrap()
-            .group(group)
+            .group(threads)
             .channel(EpollSocketChannel.class)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
             .handler(new ChannelInboundHandlerAdapter())

@@ -136,6 +136,7 @@ public final class CacheMachine implements TileSource, SiteCache {
     reads.tick();
     remotes.tick();
     disk.setOnlySource(remotes.isCutOff());
+    disk.setShortOfCpu(fetcher.load.isShortOfCpu());
     disk.tick();
     fetcher.tick(baseBytesPerSecond);
     mirror.tick();
@@ -209,6 +210,11 @@ public final class CacheMachine implements TileSource, SiteCache {
     return Math.min(
         reads.sharpBytesPerSecond(sendingBytesPerSecond),
         fetcher.supply.sharpBytesPerSecond(sendingBytesPerSecond));
+  }
+
+  @Override
+  public long fetchesLateUs() {
+    return fetcher.load.lateUs();
   }
 
   @Override
@@ -360,11 +366,6 @@ public final class CacheMachine implements TileSource, SiteCache {
   public void forget(Digest id) {
     shows.forget(id);
     disk.delete(id);
-  }
-
-  /** The most that indexes have taken of the heap. Any thread may ask. */
-  public long mostIndexBytes() {
-    return memory.mostIndexBytes();
   }
 
   /** From all remote sources, since the start. Any thread may ask. */

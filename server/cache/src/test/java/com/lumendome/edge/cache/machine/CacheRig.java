@@ -99,6 +99,7 @@ final class CacheRig implements SourcePort, HealthPort {
   final CachePorts ports;
   boolean stopped;
   long diskDelayMs = 1;
+  long lateUs;
 
   long nowMs;
 
@@ -229,6 +230,11 @@ final class CacheRig implements SourcePort, HealthPort {
           source.pings--;
           reply.accept(answers ? new Answer.Pong(source.load) : SILENCE);
         });
+  }
+
+  @Override
+  public long lateUs() {
+    return lateUs;
   }
 
   @Override

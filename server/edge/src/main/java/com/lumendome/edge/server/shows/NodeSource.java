@@ -26,7 +26,7 @@ public record NodeSource(NodeClient client, String node) implements Source {
   /** The cache has asked elsewhere long before. This only ends a request that is of no more use. */
   private static final int STALL_MS = 1_500;
 
-  /** By node id. */
+  /** By node id. Probes stay on the node's own threads, where no fetch holds them up. */
   public static Map<String, Source> all(NodeClient client, List<String> nodes) {
     NodeClient apart = client.apart();
     return nodes.stream()

@@ -8,11 +8,20 @@ import java.util.List;
 
 /** Sends one shard's base layer that is not due yet, to the emptiest buffers first. */
 public final class BufferFiller {
+  /**
+   * A base layer that the site lacks takes none of the tick. So one tick would order every
+   * viewer's, and the cache would evict most before their turn. See journal/cold-path.md.
+   */
+  private static final int MOST_ORDERS = 64;
+
   private final LinkSlice budget;
   private final BaseDemand demand;
 
   /** This tick's viewers that are owed a sign of life and have room. */
   private final List<MediaSession> owed = new ArrayList<>();
+
+  /** Of this tick's base layers, how many the site has lacked. */
+  private int orders;
 
   public BufferFiller(LinkSlice budget, BaseDemand demand) {
     this.budget = budget;
@@ -21,6 +30,7 @@ public final class BufferFiller {
 
   public void startTick() {
     owed.clear();
+    orders = 0;
   }
 
   /** Takes a viewer that the tick has visited, and to whom nothing is due. */
@@ -57,7 +67,7 @@ public final class BufferFiller {
 
   private void readAhead(MediaSession stream) {
     stream.session.visit();
-    if (stream.mayReadAhead()) {
+    if (stream.mayReadAhead() && (!stream.lacksBaseAtSite() || orders++ < MOST_ORDERS)) {
       stream.base.send(budget.length().queueUs(), Long.MAX_VALUE);
     }
   }

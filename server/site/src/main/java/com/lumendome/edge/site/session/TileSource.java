@@ -35,6 +35,11 @@ public interface TileSource {
     return PeerShare.NONE;
   }
 
+  /** How long fetched bytes wait for the site's own CPU. Any thread may ask. */
+  default long fetchesLateUs() {
+    return 0;
+  }
+
   /** Whether answers from the sources have met a queue lately. */
   default boolean isCrowded() {
     return false;

@@ -155,6 +155,7 @@ public final class DiskTier {
   private volatile Set<Digest> onFailingDisks = Set.of();
 
   private long sumUpAtMs;
+  private boolean shortOfCpu;
 
   /** {@code fetchMs} is how long another source would take. */
   public DiskTier(CacheLimits limits, List<DiskPort> ports, Tools tools, LongSupplier fetchMs) {
@@ -211,6 +212,11 @@ public final class DiskTier {
   /** While no other source works, a slow disk's tiles are sold as fast as it reads them. */
   public void setOnlySource(boolean only) {
     disks.forEach(disk -> disk.reader.onlySource = only);
+  }
+
+  /** Sharp tiles are then not taken: few are read again. Base layers are, since memory needs the relief. */
+  public void setShortOfCpu(boolean isShort) {
+    shortOfCpu = isShort;
   }
 
   /** Whether a disk is well, and every such disk has written nearly all that it was given. */
@@ -385,7 +391,7 @@ public final class DiskTier {
     double fullShare = fullShare(disk);
     boolean taken =
         where.which().sharp()
-            ? fullShare < 0.5
+            ? !shortOfCpu && fullShare < 0.5
                 && admits(disk, key, stretchBytes)
                 && sharpBytes.take((double) Pieces.bytes(pieces), nowUs())
             : fullShare < 1;

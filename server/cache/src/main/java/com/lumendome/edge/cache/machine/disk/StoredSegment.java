@@ -14,19 +14,25 @@ public final class StoredSegment {
   private final BitSet pieces;
   private final DiskReader reader;
 
+  // The auction asks for every tile that it sells, and the bits are two cache misses away.
+  private final boolean whole;
+  private final int end;
+
   /** Nobody may change the pieces from now on. */
   StoredSegment(SegmentKey key, BitSet pieces, DiskReader reader) {
     this.key = key;
     this.pieces = pieces;
     this.reader = reader;
+    whole = pieces.nextClearBit(0) == Pieces.IN_SEGMENT;
+    end = pieces.length();
   }
 
   public boolean has(int piece) {
-    return pieces.get(piece);
+    return whole || (piece < end && pieces.get(piece));
   }
 
   public boolean isWhole() {
-    return pieces.nextClearBit(0) == Pieces.IN_SEGMENT;
+    return whole;
   }
 
   public String diskName() {

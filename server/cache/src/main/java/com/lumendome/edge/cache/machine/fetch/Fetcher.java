@@ -60,6 +60,7 @@ public final class Fetcher {
 
   public final FillPrice price;
   public final SourceSupply supply;
+  public final FetchLoad load;
 
   private final Map<Fetch<?>, SourceRace> running = new LinkedHashMap<>();
   private final FetchQueue forDisk = new FetchQueue();
@@ -92,7 +93,8 @@ public final class Fetcher {
     window = new FillWindow(limits, time);
     price = new FillPrice(limits, time);
     supply = new SourceSupply(limits, ports.health(), remotes, time);
-    SourceRequests requests = new SourceRequests(ports, remotes, time, window);
+    load = new FetchLoad(ports.sources(), time);
+    SourceRequests requests = new SourceRequests(ports, remotes, time, window, load);
     shared =
         new SourceRace.Shared(
             requests, new ExtraRequests(), remotes, disk, supply, time, this::queueForSources);
@@ -173,6 +175,7 @@ public final class Fetcher {
   /** Takes the rate at which the viewers play base layers, each segment counting once. */
   public void tick(long viewersBaseBytesPerSecond) {
     baseBytesPerSecond = viewersBaseBytesPerSecond;
+    load.tick(fetchedBytes(), !running.isEmpty(), forSources.pressingBytes());
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
     window.measured(remotes.widthBytes());
     window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
@@ -180,15 +183,20 @@ public final class Fetcher {
     crowded = shared.requests().isCrowded();
     backlogged = shared.requests().isBacklogged();
     price.tick(bytesPerSecond(), forSources.pressingBytes(), remotes.price());
-    supply.tick(!isShort());
+    supply.tick(!areSourcesShort());
     forSources.withdrawSharp(this::isPastItsUse).forEach(fetch -> drop(fetch, "it would be late"));
     List.copyOf(running.values()).forEach(SourceRace::tick);
     startQueued();
     queueRoomBytes.set((long) mostQueuedBytes - forSources.pressingBytes());
   }
 
-  /** Whether viewers go without levels because the sources can bring no more. */
+  /** Whether a fetch that no viewer waits for would cost viewers levels. */
   public boolean isShort() {
+    return areSourcesShort() || (load.isShortOfCpu() && isWatched());
+  }
+
+  /** Whether viewers go without levels because the sources can bring no more. */
+  private boolean areSourcesShort() {
     return crowded && price.hasDeterred(FillWindow.CROWDED_MS);
   }
 

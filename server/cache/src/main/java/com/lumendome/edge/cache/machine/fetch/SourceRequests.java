@@ -34,12 +34,14 @@ final class SourceRequests {
   private final Remotes remotes;
   private final CacheTime time;
   private final FillWindow window;
+  private final FetchLoad load;
   private final Counter rejected;
   private final Counter backgroundBytes;
   private final Counter linkBytes;
   private int unanswered;
 
-  SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window) {
+  SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window, FetchLoad load) {
+    this.load = load;
     this.remotes = remotes;
     this.time = time;
     this.window = window;
@@ -110,7 +112,9 @@ final class SourceRequests {
               tellWindow(remote, fetch, answer.bytes(), askedAtMs, remote.isSite() && background);
             }
             if (!fetch.sharp) {
-              remote.delay.baseCame(askedAtMs, time.nowMs());
+              if (!load.wasLateSince(askedAtMs)) {
+                remote.delay.baseCame(askedAtMs, time.nowMs());
+              }
               remotes.pinger(remote).width.answered(answer.bytes(), askedAtMs);
             }
           }
@@ -130,7 +134,7 @@ final class SourceRequests {
     long nowMs = time.nowMs();
     Predicate<SourceDelay> slow = it -> it.isSlow(askedAtMs, nowMs);
     boolean seen = remotes.anyBehind(remote, slow.and(it -> it.isQueued(nowMs)));
-    if (seen && !time.wasHeldUpSince(askedAtMs)) {
+    if (seen && !time.wasHeldUpSince(askedAtMs) && !load.wasLateSince(askedAtMs)) {
       return FillWindow.Queue.SEEN;
     }
     // One base layer is several windowfuls of a narrow path, and may have met a lull.
@@ -144,7 +148,8 @@ final class SourceRequests {
   /** A wait for the site's own CPU says nothing of the source. */
   private void tellWindow(
       Remote remote, Fetch<?> fetch, long bytes, long askedAtMs, boolean mayBeLate) {
-    boolean telling = !time.wasHeldUpSince(askedAtMs - remotes.patienceMs());
+    long sinceMs = askedAtMs - remotes.patienceMs();
+    boolean telling = !time.wasHeldUpSince(sinceMs) && !load.wasLateSince(sinceMs);
     window.answered(
         fetch.sharp,
         bytes,

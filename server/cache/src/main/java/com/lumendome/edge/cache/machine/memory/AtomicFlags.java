@@ -1,7 +1,5 @@
 package com.lumendome.edge.cache.machine.memory;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A fixed set of bits that any thread may use. Raising a raised flag costs one read. */
@@ -15,8 +13,18 @@ public final class AtomicFlags {
   /** Those that are raised, in rising order. */
   public int[] raised() {
     long[] copy = new long[words.length()];
-    Arrays.setAll(copy, words::get);
-    return BitSet.valueOf(copy).stream().toArray();
+    int count = 0;
+    for (int i = 0; i < copy.length; i++) {
+      copy[i] = words.get(i);
+      count += Long.bitCount(copy[i]);
+    }
+    int[] flags = new int[count];
+    for (int i = 0, at = 0; i < copy.length; i++) {
+      for (long left = copy[i]; left != 0; left &= left - 1) {
+        flags[at++] = i * Long.SIZE + Long.numberOfTrailingZeros(left);
+      }
+    }
+    return flags;
   }
 
   public boolean isAnyRaised() {

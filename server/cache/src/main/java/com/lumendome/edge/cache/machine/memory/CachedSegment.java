@@ -219,10 +219,14 @@ public final class CachedSegment {
     return expected.isRaised(piece) || missed.isRaised(piece);
   }
 
-  /** The piece has come or failed. */
-  public void lowerFlags(int piece) {
-    missed.lower(piece);
-    expected.lower(piece);
-    sleepers.takeAll(Runnable::run);
+  /** The pieces have come or failed. */
+  public void lowerFlags(Pieces which) {
+    for (int piece : which.numbers()) {
+      missed.lower(piece);
+      expected.lower(piece);
+    }
+    if (which.numbers().length > 0) {
+      sleepers.takeAll(Runnable::run);
+    }
   }
 }

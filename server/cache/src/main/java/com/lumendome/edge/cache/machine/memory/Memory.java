@@ -90,7 +90,7 @@ public final class Memory {
   private long evictedUpToMs;
 
   /** It never falls, so that slabs are not freed and taken again as indexes come and go. */
-  private volatile long mostIndexBytes;
+  private long mostIndexBytes;
 
   private long audienceBytes = Long.MAX_VALUE;
   private double aheadS = Double.POSITIVE_INFINITY;
@@ -140,11 +140,6 @@ public final class Memory {
       resident.stream().filter(this::isStale).toList().forEach(this::drop);
       bytes.set(slabs.filledBytes() + indexBytes());
     }
-  }
-
-  /** The most that indexes have taken of the heap. Any thread may ask. */
-  public long mostIndexBytes() {
-    return mostIndexBytes / SEGMENT_BYTES * SEGMENT_HEAP_BYTES;
   }
 
   /** A piece where it lies, for a reader that {@link SlabPort#afterReaders} waits for. */

@@ -23,6 +23,11 @@ public interface SourcePort {
    */
   void ping(String source, boolean apart, Consumer<Answer> reply);
 
+  /** How long an answer that has arrived waits for the site's own CPU. It is asked once a tick. */
+  default long lateUs() {
+    return 0;
+  }
+
   /** Asks an origin for {@link SourceLoad#SAMPLE_BYTES}. The reply is whether they came. */
   void sample(String origin, Consumer<Boolean> reply);
 }

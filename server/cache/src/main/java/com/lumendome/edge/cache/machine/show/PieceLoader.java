@@ -41,7 +41,7 @@ public final class PieceLoader {
   /** Starts to fetch the wanted pieces that are neither in memory nor on their way. */
   public void request(CachedSegment segment, Pieces wanted, Need need) {
     if (wanted.numbers().length == 0 || segment.lapsed) {
-      Arrays.stream(wanted.numbers()).forEach(segment::lowerFlags);
+      segment.lowerFlags(wanted);
       return;
     }
     StoredSegment stored = lookAtDisk(segment);
@@ -156,7 +156,7 @@ public final class PieceLoader {
 
   private boolean isComing(CachedSegment segment, int piece, Need need) {
     if (segment.has(piece)) {
-      segment.lowerFlags(piece);
+      segment.lowerFlags(new Pieces(piece));
       return true;
     }
     Fetch<?> fetch = segment.running.get(piece);
@@ -173,7 +173,10 @@ public final class PieceLoader {
       while (until < pieces.size() && until - from < MAX_BATCH_PIECES && bytes < batchBytes) {
         bytes += Pieces.size(segment.index, pieces.get(until++));
       }
-      int[] batch = pieces.subList(from, until).stream().mapToInt(Integer::intValue).toArray();
+      int[] batch = new int[until - from];
+      for (int i = 0; i < batch.length; i++) {
+        batch[i] = pieces.get(from + i);
+      }
       fetch(segment, new Pieces(batch), need);
     }
   }
@@ -193,7 +196,6 @@ public final class PieceLoader {
   private void ended(
       CachedSegment segment, Wanted.Tiles wanted, Fetch<List<Payload>> fetch, Answer answer) {
     Pieces which = wanted.which();
-    Runnable lowerFlags = () -> Arrays.stream(which.numbers()).forEach(segment::lowerFlags);
     for (int piece : which.numbers()) {
       segment.running.remove(piece);
     }
@@ -201,13 +203,13 @@ public final class PieceLoader {
       fetch.fail(ShowLoader.GONE);
     } else if (answer instanceof Answer.Tiles(List<Payload> pieces)) {
       tools.memory().add(segment, which, pieces);
-      lowerFlags.run();
+      segment.lowerFlags(which);
       if (!fetch.fromDisk) {
         offerToDisk(segment, wanted, pieces, fetch.waiters.isEmpty());
       }
       fetch.succeed(pieces);
     } else if (answer instanceof Answer.Failed failed) {
-      tools.time().after(MissRelay.RETRY_MS, lowerFlags);
+      tools.time().after(MissRelay.RETRY_MS, () -> segment.lowerFlags(which));
       fetch.fail(failed);
       failures.accept(failed);
     }

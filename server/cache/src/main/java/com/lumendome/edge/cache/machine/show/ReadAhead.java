@@ -85,7 +85,9 @@ public final class ReadAhead {
   }
 
   private void readBeforeSharpTiles(int from) {
-    for (int next = from + 1; next <= from + ERRATIC_BASE_SEGMENTS && show.has(next); next++) {
+    // What memory cannot keep would be fetched twice, and make the sources more erratic.
+    int reach = (int) Math.min(ERRATIC_BASE_SEGMENTS, tools.memory().aheadS());
+    for (int next = from + 1; next <= from + reach && show.has(next); next++) {
       long dueAtMs = tools.time().nowMs() + (next - from + 1L) * Grid.SEGMENT_MS;
       loadBase(next, Need.by(dueAtMs), Waiter.nobody());
     }

@@ -268,6 +268,9 @@ public final class Owners {
   }
 
   private List<Hop> route(Digest show, int segment, int piece) {
+    if (fleet.size() == 1 && own.machines.size() == 1) {
+      return List.of();
+    }
     boolean byTile = piece != Pieces.BASE && hasCrowd(show, segment, true);
     long segmentKey = key(show, segment);
     long tileKey = segmentKey + ((1L + Pieces.firstTile(piece)) << Integer.SIZE);

@@ -7,6 +7,7 @@ import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.source.Remote.Kind;
 import com.lumendome.transport.pacing.SourceLoad;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -209,7 +209,12 @@ public final class Remotes {
 
   /** Whether every holder is down. */
   public boolean isCutOff() {
-    return holders.stream().allMatch(Remote::isDown);
+    for (Remote holder : holders) {
+      if (!holder.isDown()) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Whether to ask a second source, only to learn if the first is at fault. */
@@ -295,15 +300,22 @@ public final class Remotes {
 
   /** What the holders' links carry, which is infinite unless all of them say. */
   public double statedBytesPerSecond() {
-    return holders.stream()
-        .map(it -> it.delay.load())
-        .mapToDouble(it -> it.hasQueue() ? it.bytesPerSecond() : Double.POSITIVE_INFINITY)
-        .sum();
+    double sum = 0;
+    for (Remote holder : holders) {
+      SourceLoad load = holder.delay.load();
+      sum += load.hasQueue() ? load.bytesPerSecond() : Double.POSITIVE_INFINITY;
+    }
+    return sum;
   }
 
   /** Whether a holder has said since then that its link is full. */
   public boolean wereBusySince(long atMs) {
-    return holders.stream().anyMatch(it -> it.delay.wasBusySince(atMs));
+    for (Remote holder : holders) {
+      if (holder.delay.wasBusySince(atMs)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -335,20 +347,29 @@ public final class Remotes {
    */
   public @Nullable Remote first(Wanted wanted, boolean forCrowd, Predicate<Remote> suits) {
     long key = Owners.key(wanted.show(), SegmentKey.of(wanted).segment());
-    Comparator<Remote> byRank = Comparator.comparingDouble(remote -> remote.rank(key));
-    List<Remote> ranked = stores.stream().sorted(byRank).collect(Collectors.toList());
-    Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
-    Comparator<Remote> byDebt =
-        Comparator.comparingDouble(
-            it -> Math.max((double) it.owedBytes, it.delay.load().backlogBytes()));
+    if (hasStores()) {
+      List<Remote> ranked = new ArrayList<>(stores);
+      ranked.sort(Comparator.comparingDouble(remote -> remote.rank(key)));
+      Collections.rotate(ranked, forCrowd ? -crowdGroup : 0);
+      for (Remote store : ranked) {
+        if (suits.test(store)) {
+          return store;
+        }
+      }
+    }
     // Sites do not know each other's debts, so a show's segments take turns.
-    Comparator<Remote> inTurn =
-        Comparator.comparingInt(it -> Math.floorMod(key + origins.indexOf(it), origins.size()));
-    return ranked.stream()
-        .filter(suits)
-        .findFirst()
-        .or(() -> origins.stream().filter(suits).min(byDebt.thenComparing(inTurn)))
-        .orElse(null);
+    Remote least = null;
+    for (int turn = 0; turn < origins.size(); turn++) {
+      Remote origin = origins.get(Math.floorMod(turn - Math.floorMod(key, origins.size()), origins.size()));
+      if (suits.test(origin) && (least == null || debtBytes(origin) < debtBytes(least))) {
+        least = origin;
+      }
+    }
+    return least;
+  }
+
+  private static double debtBytes(Remote origin) {
+    return Math.max((double) origin.owedBytes, origin.delay.load().backlogBytes());
   }
 
   public void tick() {

@@ -1,0 +1,1 @@
+# A cold site that knows its own CPU
