@@ -110,6 +110,30 @@ class OwnersTest {
     }
   }
 
+  @Test
+  void twoSitesOfDifferentRegionsKeepEachExtentAndALoneViewerAsksThemFirst() {
+    List<FleetEdge> fleet = fleet(30);
+    List<Owners> all = fleet.stream().map(it -> seenFrom(it, fleet)).toList();
+    for (int first = 0; first < SEGMENTS; first += ExtentName.SEGMENTS) {
+      int segment = first;
+      List<FleetEdge> keepers =
+          fleet.stream().filter(it -> all.get(fleet.indexOf(it)).keepsTiles(SHOW, segment)).toList();
+      assertThat(keepers).hasSize(2).extracting(FleetEdge::region).doesNotHaveDuplicates();
+
+      Wanted.Tiles tile =
+          new Wanted.Tiles(SHOW, segment + 7, CacheRig.SHOW.indexes.getFirst(), new Pieces(100));
+      FleetEdge near = keepers.getLast();
+      FleetEdge asker =
+          fleet.stream()
+              .filter(it -> it.region().equals(near.region()) && !it.equals(near))
+              .findFirst()
+              .orElseThrow();
+      assertThat(all.get(fleet.indexOf(asker)).routeByKeepers(tile))
+          .extracting(hop -> hop.site().name)
+          .startsWith(near.node(), keepers.getFirst().node());
+    }
+  }
+
   /** By segment, each of which must have exactly one. */
   private static List<String> ownersInFirstRegion(List<FleetEdge> fleet) {
     Map<Integer, String> bySegment = new TreeMap<>();

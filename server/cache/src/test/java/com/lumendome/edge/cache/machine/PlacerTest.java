@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.cache.machine.placement.PlacementJob;
 import com.lumendome.edge.cache.machine.port.Answer;
 import com.lumendome.edge.cache.machine.port.ListedShow;
+import com.lumendome.edge.cache.machine.port.FeedingFleet;
+import com.lumendome.edge.cache.machine.port.FleetEdge;
+import com.lumendome.transport.pacing.SourceLoad;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +68,25 @@ class PlacerTest {
     rig.sources.values().forEach(CacheRig.Far::mend);
     rig.pass(20_000);
     assertThat(ends).containsExactly(Optional.empty());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, true, true", "100, false, false", "35, true, false"})
+  void anEdgeKeepsTilesForTheFleetOnlyBehindNarrowOriginsAndWithinItsQuota(
+      int diskMb, boolean narrow, boolean keeps) {
+    CacheRig rig = new CacheRig(false, (long) diskMb << 20);
+    rig.bothOrigins(origin -> origin.sampleMs = 0);
+    rig.bothOrigins(origin -> origin.load = narrow ? new SourceLoad(5e6f, 0, 0) : origin.load);
+    rig.cache.useSites(
+        new FeedingFleet(
+            new FleetEdge("s1", "s1", "here", 1e6),
+            true,
+            List.of(new FleetEdge("s2", "s2", "there", 1e-9))));
+    rig.cache.useCatalogue(List.of(new ListedShow(ID, 100, false)));
+
+    rig.pass(80_000);
+
+    assertThat(storedBytes(rig) > 18_000_000).isEqualTo(keeps);
   }
 
   @ParameterizedTest

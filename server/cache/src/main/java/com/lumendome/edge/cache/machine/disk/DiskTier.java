@@ -419,6 +419,12 @@ public final class DiskTier {
     write(catalog, where, pieces, Purpose.PLACED, waiter);
   }
 
+  /** Makes the sharp tiles of a segment's extent the last to be evicted. */
+  public void promote(Digest show, int segment) {
+    SegmentKey key = new SegmentKey(show, segment);
+    toRead(key).ledger().promote(ExtentName.of(key, Kind.SHARP), time.nowMs());
+  }
+
   /** Counts towards the segment's popularity, whether it is on disk or not. */
   public void played(Digest show, int segment) {
     if (used) {

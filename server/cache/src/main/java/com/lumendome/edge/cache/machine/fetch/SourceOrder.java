@@ -209,7 +209,11 @@ final class SourceOrder {
 
   private List<Owners.Hop> route() {
     if (route == null) {
-      route = goesStraightToHolders() ? List.of() : remotes.owners.route(fetch.wanted);
+      if (fetch.sharp && fetch.need.hasDeadline() && fetch.wanted instanceof Wanted.Tiles tiles) {
+        route = remotes.owners.routeByKeepers(tiles);
+      } else {
+        route = goesStraightToHolders() ? List.of() : remotes.owners.route(fetch.wanted);
+      }
     }
     return route;
   }

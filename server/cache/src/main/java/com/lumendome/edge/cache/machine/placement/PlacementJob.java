@@ -15,6 +15,8 @@ public final class PlacementJob {
     /** The same for only the segments that the disks lack. */
     REFILL,
 
+    /** What this edge keeps for the fleet, as the last to be evicted. */
+    KEPT,
     /** The whole show, as the first to be evicted. */
     POPULAR
   }

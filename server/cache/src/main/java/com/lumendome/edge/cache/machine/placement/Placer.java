@@ -9,11 +9,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.Queue;
+import java.util.Set;
 
 /**
  * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places
- * the popular shows. See journal/placement.md.
+ * the sharp tiles that this edge keeps for the fleet, and then the popular shows. See journal/placement.md.
  */
 public final class Placer {
   /** Four segments at real size, which keep the path busy while one is written. */
@@ -33,6 +35,8 @@ public final class Placer {
   private final long firstPassAtMs;
   private List<ListedShow> catalogue = List.of();
   private long passAtMs;
+  private boolean keeps;
+  private double keptRoomBytes;
 
   public Placer(CacheLimits limits, ShowTable shows, ShowLoader.Tools tools, BaseMirror mirror) {
     this.mirror = mirror;
@@ -44,7 +48,7 @@ public final class Placer {
   }
 
   public void start(PlacementJob job) {
-    running.add(new ShowPlacement(job, shows, tools));
+    running.add(new ShowPlacement(job, shows, tools, this::takeKeptRoom));
     running.sort(
         Comparator.comparing((ShowPlacement it) -> !it.job.isOrdered())
             .thenComparingLong(it -> it.job.precedence));
@@ -52,14 +56,17 @@ public final class Placer {
 
   /** Takes the shows on sale, the most watched first. */
   public void useCatalogue(List<ListedShow> latest) {
-    if (!latest.equals(catalogue)) {
-      catalogue = latest;
+    if (!Set.copyOf(latest).equals(Set.copyOf(catalogue))) {
       passAtMs = firstPassAtMs;
     }
+    catalogue = latest;
   }
 
   public void tick() {
     running.removeIf(it -> it.job.hasEnded());
+    if (!keeps && isKeepingWorthwhile()) {
+      passAtMs = firstPassAtMs;
+    }
     if (tools.time().nowMs() >= passAtMs) {
       passAtMs = tools.time().nowMs() + BaseMirror.PASS_EVERY_MS;
       planPass();
@@ -87,12 +94,30 @@ public final class Placer {
   private void planPass() {
     pass.clear();
     double bytesPerSecond = UNORDERED_SHARE * limits.linkBytesPerSecond();
+    BiConsumer<ListedShow, PlacementJob.Kind> add =
+        (it, kind) -> pass.add(new PlacementJob(it.show(), kind, 0, bytesPerSecond, _ -> {}));
+    keeps = isKeepingWorthwhile();
+    keptRoomBytes = BaseMirror.DISK_SHARE * tools.disk().unpinnedBytes();
+    if (keeps) {
+      catalogue.forEach(it -> add.accept(it, PlacementJob.Kind.KEPT));
+    }
     catalogue.stream()
         .filter(ListedShow::popular)
-        .forEach(
-            it ->
-                pass.add(
-                    new PlacementJob(
-                        it.show(), PlacementJob.Kind.POPULAR, 0, bytesPerSecond, _ -> {})));
+        .forEach(it -> add.accept(it, PlacementJob.Kind.POPULAR));
+  }
+
+  /** Behind wide origins nobody would ask for kept tiles, and a bucket would bill for them all. */
+  private boolean isKeepingWorthwhile() {
+    return tools.remotes().owners.hasRegions()
+        && (Double.isFinite(tools.remotes().statedBytesPerSecond()) || tools.remotes().areNarrow());
+  }
+
+  /** As in the mirror, the first show that does not fit ends the pass. */
+  private boolean takeKeptRoom(double bytes) {
+    keptRoomBytes -= bytes;
+    if (keptRoomBytes < 0) {
+      pass.removeIf(it -> it.kind == PlacementJob.Kind.KEPT);
+    }
+    return keptRoomBytes >= 0;
   }
 }

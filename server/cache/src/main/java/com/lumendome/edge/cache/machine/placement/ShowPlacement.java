@@ -17,6 +17,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.DoublePredicate;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import java.util.stream.IntStream;
 
 /** Carries out one {@link PlacementJob}: a single pass over its segments, at its pace. */
@@ -32,6 +34,7 @@ final class ShowPlacement {
 
   final PlacementJob job;
   private final ShowTable shows;
+  private final DoublePredicate keptRoom;
   private final ShowLoader.Tools tools;
   private final Queue<Integer> waiting = new ArrayDeque<>();
   private final BitSet own = new BitSet();
@@ -39,7 +42,9 @@ final class ShowPlacement {
   private double nextAtMs;
   private int underWay;
 
-  ShowPlacement(PlacementJob job, ShowTable shows, ShowLoader.Tools tools) {
+  /** {@code keptRoom} takes so many bytes of the room for kept tiles, if it has them. */
+  ShowPlacement(PlacementJob job, ShowTable shows, ShowLoader.Tools tools, DoublePredicate keptRoom) {
+    this.keptRoom = keptRoom;
     this.job = job;
     this.shows = shows;
     this.tools = tools;
@@ -70,7 +75,7 @@ final class ShowPlacement {
     underWay++;
     this.<Long>persist(
         waiter ->
-            SegmentWarming.start(shows.loader(job.show), segment, job.isOrdered(), tools, waiter),
+            SegmentWarming.start(shows.loader(job.show), segment, job.kind != PlacementJob.Kind.POPULAR, tools, waiter),
         _ -> {
           underWay--;
           job.done.incrementAndGet();
@@ -86,14 +91,21 @@ final class ShowPlacement {
 
     segmentBytes = SegmentIndex.BYTES + manifest.bitrates().segmentBytes();
     IntStream.range(0, manifest.segments())
-        .filter(it -> owners.owns(job.show, it, OwnerRank.SITE))
+        .filter(it -> job.kind == PlacementJob.Kind.KEPT ? owners.keepsTiles(job.show, it) : owners.owns(job.show, it, OwnerRank.SITE))
         .forEach(own::set);
     BitSet held =
         switch (job.kind) {
           case ORDERED -> new BitSet();
 
-          case REFILL, POPULAR -> tools.disk().wholeOf(job.show);
+          case REFILL, KEPT, POPULAR -> tools.disk().wholeOf(job.show);
         };
+    if (job.kind == PlacementJob.Kind.KEPT) {
+      if (!keptRoom.test(own.cardinality() * segmentBytes)) {
+        job.fail(new Answer.Failed(Answer.Reason.DISK_FULL, "the disk has no spare room"));
+        return;
+      }
+      own.stream().filter(it -> it % ExtentName.SEGMENTS == 0).forEach(it -> tools.disk().promote(job.show, it));
+    }
     waiting.addAll(owners.inOwnOrder(job.show, own.stream().filter(it -> !held.get(it))));
     job.done.set(manifest.segments() - waiting.size());
     // Half of the free room is left to what viewers will ask for.

@@ -105,6 +105,9 @@ public final class Owners {
   /** Of this period: the other sites that have a show's whole base layer on disk. */
   private final Map<Digest, Collection<List<OwningSite>>> keepersByRegion = new HashMap<>();
 
+  /** Of this period, by extent. */
+  private final Map<Long, List<OwningSite>> tileKeepers = new HashMap<>();
+
   /** When a crowd last wanted a segment's tiles. */
   private final Map<Long, Long> tilesWantedAtMs = new HashMap<>();
 
@@ -149,8 +152,13 @@ public final class Owners {
     own = fleet.getFirst();
     shareOfSite = self.mbps() / own.mbps;
     region = fleet.stream().filter(it -> it.region.equals(own.region)).toList();
+    forgetLots();
+  }
+
+  private void forgetLots() {
     winners.clear();
     keepersByRegion.clear();
+    tileKeepers.clear();
   }
 
   /** Sets how to learn what share of a show's base layer another edge has. */
@@ -166,6 +174,53 @@ public final class Owners {
     return as == OwnerRank.NONE
         || (own.machineFor(show, segment, true) == null
             && (as == OwnerRank.SITE || isOwn(winner(region, key(show, segment), true))));
+  }
+
+  /** Whether this edge is one of the two that keep a segment's sharp tiles for the fleet. */
+  public boolean keepsTiles(Digest show, int segment) {
+    return own.machineFor(show, segment, true) == null
+        && tileKeepers(show, segment).stream().anyMatch(this::isOwn);
+  }
+
+  public boolean hasRegions() {
+    return region.size() < fleet.size();
+  }
+
+  /**
+   * Two sites of different regions, whoever is down, with this site's region first. They keep whole
+   * extents, since a disk evicts no less.
+   */
+  private List<OwningSite> tileKeepers(Digest show, int segment) {
+    return tileKeepers.computeIfAbsent(
+        key(show, segment / ExtentName.SEGMENTS),
+        key -> {
+          OwningSite first = winner(fleet, key, true);
+          List<OwningSite> elsewhere =
+              fleet.stream().filter(it -> !it.region.equals(first.region)).toList();
+          if (elsewhere.isEmpty()) {
+            return List.of();
+          }
+          OwningSite second = winner(elsewhere, key, true);
+          return second.region.equals(own.region) ? List.of(second, first) : List.of(first, second);
+        });
+  }
+
+  /**
+   * The way of a lone viewer's tiles. Its region's owner would only have to fetch them too, so the
+   * sites that {@link #keepsTiles keep} them stand in its place.
+   */
+  public List<Hop> routeByKeepers(Wanted.Tiles tiles) {
+    List<Hop> hops = new ArrayList<>(route(tiles));
+    if (hasRegions() && !hasCrowd(tiles)) {
+      hops.removeIf(hop -> hop.rank != OwnerRank.FLEET);
+      for (OwningSite site : tileKeepers(tiles.show(), tiles.segment()).reversed()) {
+        if (!isOwn(site)) {
+          prepend(hops, site, OwnerRank.REGION, tiles.show(), tiles.segment());
+        }
+      }
+      prepend(hops, own, OwnerRank.SITE, tiles.show(), tiles.segment());
+    }
+    return hops;
   }
 
   /**
@@ -276,7 +331,7 @@ public final class Owners {
     long tileKey = segmentKey + ((1L + Pieces.firstTile(piece)) << Integer.SIZE);
     List<Hop> hops = new ArrayList<>();
     for (OwnerRank rank : FROM_THE_TOP) {
-      if (rank == OwnerRank.TILE && (!byTile || region.size() == fleet.size())) {
+      if (rank == OwnerRank.TILE && (!byTile || !hasRegions())) {
         continue;
       }
       List<OwningSite> group = rank == OwnerRank.REGION ? region : fleet;
@@ -392,8 +447,7 @@ public final class Owners {
   private void beginPeriod() {
     earlierArrivals = arrivals;
     arrivals = new HashMap<>();
-    winners.clear();
-    keepersByRegion.clear();
+    forgetLots();
     for (Map<Long, Long> asked : List.of(tilesWantedAtMs, baseWantedAtMs)) {
       asked.values().removeIf(atMs -> time.nowMs() - atMs > CROWD_ELSEWHERE_MS);
     }
