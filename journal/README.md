@@ -111,6 +111,7 @@ the fix, what was tried in vain, and its test.
 | [Encoding in parts](encoding-in-parts.md) | Seek to a frame whose place no earlier one can change, and check the seams |
 | [The origin's queue](origin-queue.md) | A queue and a price in the process, players that wait, and a measured first window |
 | [Owners](owners.md) | How sites feed each other, and which fetches should not |
+| [Kept tiles](kept-tiles.md) | Two sites in different regions keep each extent of sharp tiles behind narrow origins |
 | [Placement](placement.md) | Orders in the control log, showings and popularity |
 | [Large catalogues](large-catalogues.md) | Playing 13 TB of shows from a pool of segments |
 | [Disk extents](disk-extents.md) | The disk's format, and what reading it costs beside fio |
@@ -126,6 +127,7 @@ the fix, what was tried in vain, and its test.
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
 | [Showings](showings.md) | A showing's clock, and how players keep to it |
 | [Narrow origins on sockets](narrow-origins-on-sockets.md) | Why real TCP stalled where the simulator did not, and the backlog of base layers |
+| [The cold path](cold-path.md) | Hash where the bytes arrive, and tell a lack of CPU from a slow source |
 | [From origins](from-origins.md) | Order tiles at the link's rate, bundle fetches, and G1 in place of Shenandoah |
 | [The first flight](first-flight.md) | What shortens a start amid dropouts |
 | [The fleet's map](fleet-map.md) | Whether the file or the log wins, and two steps for machines that share a link |

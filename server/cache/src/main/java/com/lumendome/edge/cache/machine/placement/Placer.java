@@ -15,7 +15,7 @@ import java.util.Set;
 
 /**
  * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places
- * the sharp tiles that this edge keeps for the fleet, and then the popular shows. See journal/placement.md.
+ * the sharp tiles that this edge keeps for the fleet, and then the popular shows. See journal/placement.md and kept-tiles.md.
  */
 public final class Placer {
   /** Four segments at real size, which keep the path busy while one is written. */
