@@ -107,7 +107,7 @@ public record FolderStorage(Path path) implements ShowStorage {
     try (Stream<Path> entries = Files.list(path.resolve(folder))) {
       return entries.map(entry -> entry.getFileName().toString()).toList();
     } catch (NoSuchFileException e) {
-      checkLinks(folder);
+      checkLinks(path.resolve(folder));
       return List.of();
     }
   }
@@ -123,7 +123,13 @@ public record FolderStorage(Path path) implements ShowStorage {
   public OptionalInt shortSegment(String folder, int from, int count, int topLevel)
       throws IOException {
     ShowFolder show = new ShowFolder(path.resolve(folder));
-    int segments = show.readCatalog().manifest().segments();
+    int segments;
+    try {
+      segments = show.readCatalog().manifest().segments();
+    } catch (NoSuchFileException e) {
+      checkLinks(Path.of(e.getFile()));
+      throw e;
+    }
     for (int i = 0; i < Math.min(count, segments); i++) {
       if (isShort(show, (from + i) % segments, topLevel)) {
         return OptionalInt.of((from + i) % segments);
@@ -146,7 +152,10 @@ public record FolderStorage(Path path) implements ShowStorage {
         }
       }
       return false;
-    } catch (NoSuchFileException | BadInputException unfinished) {
+    } catch (NoSuchFileException e) {
+      checkLinks(Path.of(e.getFile()));
+      return true;
+    } catch (BadInputException unfinished) {
       return true;
     }
   }
@@ -231,14 +240,14 @@ public record FolderStorage(Path path) implements ShowStorage {
     try {
       return FileChannel.open(path.resolve(name));
     } catch (NoSuchFileException e) {
-      checkLinks(name);
+      checkLinks(path.resolve(name));
       throw e;
     }
   }
 
   /** A link to a disk that is not mounted must not pass for a show that was removed. */
-  private void checkLinks(String missing) throws IOException {
-    for (Path at = path.resolve(missing).toAbsolutePath(); at != null; at = at.getParent()) {
+  private static void checkLinks(Path missing) throws IOException {
+    for (Path at = missing.toAbsolutePath(); at != null; at = at.getParent()) {
       if (Files.isSymbolicLink(at) && !Files.exists(at)) {
         throw new IOException(at + " is a link to nothing");
       }
