@@ -30,7 +30,8 @@ class KeptTilesTest {
 
     System.out.printf("%s, and once placed %s%n", atOnce.quality().view(), placed.quality().view());
     assertThat(placed.quality().stallS()).isZero();
-    assertThat(placed.quality().view().meanDb()).isGreaterThan(atOnce.quality().view().meanDb() + 3);
+    assertThat(placed.quality().view().meanDb())
+        .isGreaterThan(atOnce.quality().view().meanDb() + 3);
     assertThat(Objects.requireNonNull(placed.origins()).copies()).isLessThan(1.1);
   }
 

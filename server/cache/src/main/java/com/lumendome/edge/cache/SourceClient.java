@@ -9,9 +9,9 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Payload;
+import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.pacing.SourceLoad;
 import com.lumendome.transport.pacing.Urgency;
-import com.lumendome.transport.MachineLoop;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -117,18 +117,14 @@ final class SourceClient implements SourcePort {
       case Wanted.Head(_, int segment) ->
           file.apply(segment + "/index", stripes.ofIndex())
               .thenCombineAsync(
-                  file.apply(segment + "/0.pack", stripes.ofLargeFile()),
-                  this::head,
-                  threads);
+                  file.apply(segment + "/0.pack", stripes.ofLargeFile()), this::head, threads);
       case Wanted.Tiles tiles when stripes.ofLargeFile() > 1 ->
           file.apply(tiles.segment() + "/0.pack", stripes.ofLargeFile())
               .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), threads);
       case Wanted.Tiles tiles ->
           source
               .get(Part.of(tiles).with(urgency), buffers::take)
-              .thenApplyAsync(
-                  bytes -> Verifier.tiles(tiles, bytes),
-                  threads);
+              .thenApplyAsync(bytes -> Verifier.tiles(tiles, bytes), threads);
     };
   }
 

@@ -71,7 +71,9 @@ public final class Network implements AutoCloseable {
 
   /** The same for a connection that other threads are to serve. */
   public CompletableFuture<Channel> connect(Member target, EventLoopGroup threads) {
-    return names.resolve(target.address()).thenCompose(at -> connect(target.address(), at, threads));
+    return names
+        .resolve(target.address())
+        .thenCompose(at -> connect(target.address(), at, threads));
   }
 
   /** Excludes the start of closing, since Netty logs stack traces for a dial on ended threads. */

@@ -117,7 +117,9 @@ class OwnersTest {
     for (int first = 0; first < SEGMENTS; first += ExtentName.SEGMENTS) {
       int segment = first;
       List<FleetEdge> keepers =
-          fleet.stream().filter(it -> all.get(fleet.indexOf(it)).keepsTiles(SHOW, segment)).toList();
+          fleet.stream()
+              .filter(it -> all.get(fleet.indexOf(it)).keepsTiles(SHOW, segment))
+              .toList();
       assertThat(keepers).hasSize(2).extracting(FleetEdge::region).doesNotHaveDuplicates();
 
       Wanted.Tiles tile =

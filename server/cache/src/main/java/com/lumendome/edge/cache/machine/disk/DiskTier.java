@@ -214,7 +214,10 @@ public final class DiskTier {
     disks.forEach(disk -> disk.reader.onlySource = only);
   }
 
-  /** Sharp tiles are then not taken: few are read again. Base layers are, since memory needs the relief. */
+  /**
+   * Sharp tiles are then not taken: few are read again. Base layers are, since memory needs the
+   * relief.
+   */
   public void setShortOfCpu(boolean isShort) {
     shortOfCpu = isShort;
   }
@@ -391,7 +394,8 @@ public final class DiskTier {
     double fullShare = fullShare(disk);
     boolean taken =
         where.which().sharp()
-            ? !shortOfCpu && fullShare < 0.5
+            ? !shortOfCpu
+                && fullShare < 0.5
                 && admits(disk, key, stretchBytes)
                 && sharpBytes.take((double) Pieces.bytes(pieces), nowUs())
             : fullShare < 1;

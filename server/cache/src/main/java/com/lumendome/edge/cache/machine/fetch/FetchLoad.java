@@ -43,7 +43,10 @@ public final class FetchLoad {
     tickedAtMs = time.nowMs();
   }
 
-  /** Takes all that has been fetched since the start, whether anything is on its way, and the sharp tiles that have yet to be asked for. */
+  /**
+   * Takes all that has been fetched since the start, whether anything is on its way, and the sharp
+   * tiles that have yet to be asked for.
+   */
   void tick(long fetchedBytes, boolean fetches, long queuedBytes) {
     double kept = Math.exp((tickedAtMs - time.nowMs()) / SMOOTHING_MS);
     bytesPerSecond *= kept;

@@ -40,7 +40,8 @@ final class SourceRequests {
   private final Counter linkBytes;
   private int unanswered;
 
-  SourceRequests(CachePorts ports, Remotes remotes, CacheTime time, FillWindow window, FetchLoad load) {
+  SourceRequests(
+      CachePorts ports, Remotes remotes, CacheTime time, FillWindow window, FetchLoad load) {
     this.load = load;
     this.remotes = remotes;
     this.time = time;

@@ -9,13 +9,14 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /**
  * Runs the jobs that place shows. When no order is left and the base layers are mirrored, it places
- * the sharp tiles that this edge keeps for the fleet, and then the popular shows. See journal/placement.md and kept-tiles.md.
+ * the sharp tiles that this edge keeps for the fleet, and then the popular shows. See
+ * journal/placement.md and kept-tiles.md.
  */
 public final class Placer {
   /** Four segments at real size, which keep the path busy while one is written. */

@@ -2,6 +2,7 @@ package com.lumendome.edge.cache.machine.placement;
 
 import com.lumendome.edge.cache.machine.fetch.Need;
 import com.lumendome.edge.cache.machine.port.Answer;
+import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.show.CachedShow;
 import com.lumendome.edge.cache.machine.show.SegmentWarming;
@@ -18,7 +19,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.DoublePredicate;
-import com.lumendome.edge.cache.machine.port.ExtentName;
 import java.util.stream.IntStream;
 
 /** Carries out one {@link PlacementJob}: a single pass over its segments, at its pace. */
@@ -43,7 +43,8 @@ final class ShowPlacement {
   private int underWay;
 
   /** {@code keptRoom} takes so many bytes of the room for kept tiles, if it has them. */
-  ShowPlacement(PlacementJob job, ShowTable shows, ShowLoader.Tools tools, DoublePredicate keptRoom) {
+  ShowPlacement(
+      PlacementJob job, ShowTable shows, ShowLoader.Tools tools, DoublePredicate keptRoom) {
     this.keptRoom = keptRoom;
     this.job = job;
     this.shows = shows;
@@ -75,7 +76,12 @@ final class ShowPlacement {
     underWay++;
     this.<Long>persist(
         waiter ->
-            SegmentWarming.start(shows.loader(job.show), segment, job.kind != PlacementJob.Kind.POPULAR, tools, waiter),
+            SegmentWarming.start(
+                shows.loader(job.show),
+                segment,
+                job.kind != PlacementJob.Kind.POPULAR,
+                tools,
+                waiter),
         _ -> {
           underWay--;
           job.done.incrementAndGet();
@@ -91,7 +97,11 @@ final class ShowPlacement {
 
     segmentBytes = SegmentIndex.BYTES + manifest.bitrates().segmentBytes();
     IntStream.range(0, manifest.segments())
-        .filter(it -> job.kind == PlacementJob.Kind.KEPT ? owners.keepsTiles(job.show, it) : owners.owns(job.show, it, OwnerRank.SITE))
+        .filter(
+            it ->
+                job.kind == PlacementJob.Kind.KEPT
+                    ? owners.keepsTiles(job.show, it)
+                    : owners.owns(job.show, it, OwnerRank.SITE))
         .forEach(own::set);
     BitSet held =
         switch (job.kind) {
@@ -104,7 +114,9 @@ final class ShowPlacement {
         job.fail(new Answer.Failed(Answer.Reason.DISK_FULL, "the disk has no spare room"));
         return;
       }
-      own.stream().filter(it -> it % ExtentName.SEGMENTS == 0).forEach(it -> tools.disk().promote(job.show, it));
+      own.stream()
+          .filter(it -> it % ExtentName.SEGMENTS == 0)
+          .forEach(it -> tools.disk().promote(job.show, it));
     }
     waiting.addAll(owners.inOwnOrder(job.show, own.stream().filter(it -> !held.get(it))));
     job.done.set(manifest.segments() - waiting.size());

@@ -360,7 +360,8 @@ public final class Remotes {
     // Sites do not know each other's debts, so a show's segments take turns.
     Remote least = null;
     for (int turn = 0; turn < origins.size(); turn++) {
-      Remote origin = origins.get(Math.floorMod(turn - Math.floorMod(key, origins.size()), origins.size()));
+      Remote origin =
+          origins.get(Math.floorMod(turn - Math.floorMod(key, origins.size()), origins.size()));
       if (suits.test(origin) && (least == null || debtBytes(origin) < debtBytes(least))) {
         least = origin;
       }
