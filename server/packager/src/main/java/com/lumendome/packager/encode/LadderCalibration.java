@@ -46,6 +46,12 @@ public record LadderCalibration(
 
   private static final int VIEWS = Grid.COLUMNS / TrialSizes.VIEW_COLUMNS;
 
+  /**
+   * A thorough encoder's time grows with the bytes, so a level of a small film that may take more
+   * than this a second is encoded quickly. From a width of 2,688 on, none of the three is.
+   */
+  private static final double THOROUGH_BYTES_A_PIXEL = 0.5;
+
   // Each is as good as its source to the eye, at about 53 dB.
   private static final double FINEST_H264_CRF = 10;
   private static final double FINEST_AV1_CRF = 14;
@@ -120,7 +126,9 @@ public record LadderCalibration(
               Math.min(maxCrf, topCrf + LEAST_STEP * (TOP_LEVEL - level)),
               maxCrf - LEAST_STEP * (level - 1),
               it -> sizes.viewBytes(width, it) <= viewBytes);
-      levels.add(capped(width, crf, viewBytes * VIEWS).thoroughly());
+      Rendition rendition = capped(width, crf, viewBytes * VIEWS);
+      boolean sparse = viewBytes * VIEWS <= THOROUGH_BYTES_A_PIXEL * width * width / 2;
+      levels.add(sparse ? rendition.thoroughly() : rendition);
     }
     double bridgeCrf = (levels.getLast().crf() + topCrf) / 2;
     double bridgeBytes = Math.sqrt(1.0 * VIEW_BYTES.getLast() * VIEWS * topBytes);

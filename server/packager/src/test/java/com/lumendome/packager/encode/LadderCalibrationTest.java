@@ -11,6 +11,8 @@ import java.util.OptionalInt;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Films whose bytes halve for every 6 of the rate factor. */
 class LadderCalibrationTest {
@@ -53,6 +55,18 @@ class LadderCalibrationTest {
       assertThat(IntStream.range(1, crfs.size()).mapToDouble(i -> crfs.get(i - 1) - crfs.get(i)))
           .allMatch(step -> step >= 3);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1344, 0", "1536, 1", "1920, 2", "2496, 2", "2688, 3", "7680, 3"})
+  void aSmallFilmHasFewerLevelsThatAreEncodedThoroughly(int width, int thorough) {
+    ladder =
+        LadderCalibration.forSource(
+            width, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false);
+
+    assertThat(ladder.choose(film(_ -> 100_000), MAX_CRF))
+        .map(Rendition::thorough)
+        .isEqualTo(IntStream.range(0, 5).mapToObj(level -> level < thorough).toList());
   }
 
   @Test
