@@ -103,6 +103,7 @@ the fix, what was tried in vain, and its test.
 | [Grey site](grey-site.md) | A site counts the ticks that it skips |
 | [Waiting line](waiting-line.md) | A free place goes to whoever has waited longest |
 | [Three decoders](three-decoders.md) | Tiles take turns in one H.264 stream, rather than in a pool |
+| [B frames in turns](b-frames-in-turns.md) | A turn is a group of four frames; x264's settings for tiles, and a hardware decoder |
 | [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |
 | [Untiled rival](untiled-rival.md) | Judge real films against one well-tuned plain stream, by the share of its link that matches it |
 | [Film ladder](film-ladder.md) | Three levels around what a full site buys, by the cost of the dearest view; one tile size; sound at 160 kb/s |

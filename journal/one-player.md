@@ -78,7 +78,7 @@ TeaVM's Maven plugin has no way to skip a build. Ant's `uptodate` runs a small p
 
 ## What is still written twice
 
-The decoders' schedule and the rewriting of H.264 headers (`schedule.js`, `turns.js`, `nal.js` and `plan.js`, 340 lines) run in the decoders' worker, and the turning of ambisonic sound in Web Audio nodes. The worker would need a second compiled script before a film's first picture. That was not tried.
+The decoders' schedule and the rewriting of H.264 headers (`schedule.js`, `turns.js`, `nal.js` and `plan.js`, 340 lines) run in the decoders' worker, and the turning of ambisonic sound in Web Audio nodes. The worker would need a second compiled script before a film's first picture. That [was done later](b-frames-in-turns.md).
 
 ## Eased tests
 

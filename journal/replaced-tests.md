@@ -184,6 +184,14 @@ The outside cases were not all played on 0.7.0, so more of them may need a copy.
 |---|---|---|
 | `HeldCopiesTest.aShowOnSaleIsNotCheckedAtAStartAndAChmodOrALostFileStopsNoSale` | `aShowOnSaleIsNotCheckedAtAStartOrAfterAChmod`, `aShowThatLosesSharpTilesIsNamedAndSoldAlsoAfterAChmodAndAStart` | Split in two. A lost file now causes a check, on purpose, so only a sound show is held to one check. The patrol's steps are not counted |
 
+## B frames in turns
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `TileTurnsTest`, with tiles of P frames | The same cases on an earlier release's encoding, and five more with B frames | As strict |
+| `DecodeScheduleTest`, in which each frame follows its slot's last | Each group does, and a B frame follows its group's others | The same check for groups of one |
+| `HeadsetIT`, in which a clip's last frame is at 1.9 s | Its latest frame is | Frames are in decoding order |
+
 ## The short tick and the heap
 
 | Old | Successor | Verdict |
