@@ -29,6 +29,8 @@ So the GOP is what a still film needs, and B frames are all that a moving one ge
 
 **Ending each second with a P frame.** x264 counts its groups from the frame after the key frame, so a group of six ends on frame 30, in the next second. ffmpeg's wrapper takes no frame types. The encoder is given the first frame twice, and the copy, a B frame that nothing refers to, is dropped.
 
+**Parts.** Two machines that share a GOP both encode it, and the second's frames lean on the first's. So their receipts hold a digest of those bytes beside that of the pixels, and a join that finds a difference encodes from that GOP on by itself. The first form compared only pixels, which a second reader caught.
+
 ## How good it must be
 
 The first guess was that a much poorer base layer would pay, since it is seen so little. It does for `worst5_db`, but on slow decoders the worst frames *are* the base layer, and follow its PSNR nearly one for one. These are edited tables with even sizes, 100 viewers and one seed, on the auction of 0.6.1:
@@ -67,7 +69,14 @@ A viewer who joins in a GOP's last second waits for all of it. The table has `re
 
 What counts is a GOP's bytes, not its seconds. So a GOP may take 300 kB, and is doubled from 1 to 2 to 4 s only while the hardest sample fits and each doubling saves a tenth. Drive gains 3% from 2 s, and so keeps a key frame in every second. A GOP that passes the limit is encoded again more coarsely.
 
-**The bounds are missed on slow links.** Under 10 Mbps the p99 rises by 190 to 280 ms, and under 3 Mbps one start in 100 to 200 is now late. Those viewers start at the end of a GOP, and need it and the next key segment at once. A start at a key segment, such as a show's first, costs what it did.
+In Chromium, on a link of 25 Mbps with no delay, the first base picture after a seek took these ms, as the median of five at each place. The old show was timed on idle cores, and the new one while the machine was partly busy.
+
+| church | A GOP's first second | Its second | Its third | Its fourth |
+|---|---|---|---|---|
+| As it was | 107 | 74 | 90 | 112 |
+| GOPs of 4 s | 123 | 160 | 181 | 232 |
+
+**The bounds are missed on slow links.** Under 10 Mbps the p99 rises by 190 to 280 ms, and under 3 Mbps one start in 100 to 200 [is now late](bugs/mid-gop-start-is-late.md). Those viewers start at the end of a GOP, and need it and the next key segment at once. A start at a key segment, such as a show's first, costs what it did.
 
 The site sends the earlier seconds in the same burst as the first that is shown, and asks its sources for all of them at once. The decoder takes only the references of the past, which are a third of its frames.
 

@@ -211,3 +211,10 @@ The outside cases were not all played on 0.7.0, so more of them may need a copy.
 ## The auction's fake site
 
 Its viewers now have the 30 ms of margin that every real session has. No assertion changed. Without that margin `AuctionTest.aViewerThatFillsItsOwnLinkIsStillServedAfterATurn` fails, since a segment is now sent with [less time to spare](own-links.md).
+
+## The base layer's GOPs
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `VideoShowTest.everyTileIsItsPartOfTheFilmAtTheQualityThatTheIndexStates`, `HeadsetIT`'s test of a film's media | The same | As strict. The second segment's base layer is decoded after the first's, and held to the same PSNR |
+| `HeadsetDecodersIT.threeDecodersGiveEachTilesOwnPixelsThroughTurnsSeeksAndACrash` | The same | As strict. Each base picture must equal that of the whole stored stream, in place of its own second's |

@@ -8,6 +8,7 @@ import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.SegmentFiles;
 import com.lumendome.origin.storage.ShowFolder;
+import com.lumendome.packager.encode.VideoEncoding;
 import com.lumendome.packager.source.SourceNote;
 import com.lumendome.state.catalogue.FilmCoding;
 import java.io.IOException;
@@ -115,13 +116,16 @@ public record JoinedShow(PartStore parts, int count, Consumer<String> notes) imp
   }
 
   /** A film whose key frames lean on earlier ones decodes in another way after a seek. */
-  private int encodeTheRest(ShowDraft draft, int from) throws IOException {
+  private int encodeTheRest(ShowDraft draft, int bound) throws IOException {
+    // No GOP may be stitched from two encodings.
+    int from = bound - bound % VideoEncoding.LONGEST_GOP_S;
     notes.accept(
         "the film decodes differently after a seek, so it is encoded here from " + from + " s on");
     Set<Integer> kept = new HashSet<>(draft.kept());
     IntStream.range(0, from)
         .filter(it -> Files.exists(draft.folder().index(it)))
         .forEach(kept::add);
+    kept.removeIf(it -> it >= from && it < from + VideoEncoding.LONGEST_GOP_S);
     return parts.show().write(new ShowDraft(draft.shows(), draft.folder(), kept, draft.progress()));
   }
 }

@@ -31,7 +31,7 @@ final class BaseCalibration {
    */
   private static final int LONE_SECOND_BYTES = 60_000;
 
-  private static final List<Integer> LONGER_GOPS_S = List.of(2, 4);
+  private static final List<Integer> LONGER_GOPS_S = List.of(2, VideoEncoding.LONGEST_GOP_S);
 
   /** A GOP is doubled only if that leaves at most this part of the bytes, since it slows joins. */
   private static final double WORTH_DOUBLING = 0.9;

@@ -44,6 +44,9 @@ public record VideoEncoding(
     ShowDraft draft,
     Path work,
     EncodingPool pool) {
+  /** Every GOP of a base layer lies within one such stretch, counted from the film's start. */
+  public static final int LONGEST_GOP_S = 4;
+
   /** The samples may be simpler than the show. */
   private static final double DISK_MARGIN = 1.2;
 
@@ -56,18 +59,23 @@ public record VideoEncoding(
    */
   public record Made(int end, String firstPixels, String nextPixels) {}
 
-  /** Keeps a digest of one GOP's pixels, unless that is the show's first. */
-  private record Witness(int wantedKey, StringBuilder pixels) {
-    Witness(int segment, BaseEncoder base) {
-      this(segment - segment % base.gopSeconds(), new StringBuilder());
+  /** Keeps a digest of the GOP at a bound between two parts. The show's start is no such bound. */
+  private record Witness(int bound, int wantedKey, StringBuilder pixels) {
+    Witness(int bound, BaseEncoder base) {
+      this(bound, bound - bound % base.gopSeconds(), new StringBuilder());
     }
 
     boolean wants(int key) {
-      return key == wantedKey && key > 0;
+      return key == wantedKey && bound > 0;
     }
 
     void see(int key, RawSecond second) throws IOException {
       pixels.append(wants(key) ? second.digest() : "");
+    }
+
+    /** If so, one part's frames will lean on the other's, so both must encode the same bytes. */
+    boolean splits(int key) {
+      return key == wantedKey && bound > key;
     }
   }
 
@@ -242,6 +250,12 @@ public record VideoEncoding(
       gop.add(new Taken(segment, second.get(), packets));
       sources.add(List.of(decoder.checksum(), Digest.of(Chunks.join(packets))));
     }
+    for (Witness witness : pass.witnesses) {
+      if (witness.splits(key) && !gop.isEmpty()) {
+        List<List<ByteBuffer>> frames = pass.base.encode(scale(gop, pass), soundBytes(gop));
+        frames.forEach(second -> witness.pixels.append(Digest.of(Chunks.join(second))));
+      }
+    }
     // Each segment's base layer depends on all that its GOP takes from the film.
     Digest source = Digest.of(sources.toString().getBytes(UTF_8));
     List<Taken> due = new ArrayList<>();
@@ -261,13 +275,9 @@ public record VideoEncoding(
   }
 
   private void encode(List<Taken> gop, List<Taken> due, Pass pass) throws IOException {
-    List<BasePicture> pictures =
-        EncodingPool.results(
-            gop.stream()
-                .map(each -> pool.job(() -> BasePicture.scale(each.second, pass.base.width())))
-                .toList());
-    int soundBytes = gop.stream().mapToInt(each -> Chunks.join(each.sound).length).sum();
-    Future<List<List<ByteBuffer>>> frames = pool.job(() -> pass.base.encode(pictures, soundBytes));
+    List<BasePicture> pictures = scale(gop, pass);
+    Future<List<List<ByteBuffer>>> frames =
+        pool.job(() -> pass.base.encode(pictures, soundBytes(gop)));
     List<List<Future<List<List<CodedTile>>>>> rows =
         due.stream().map(each -> sharpRows(each.second, pass.sharp)).toList();
     List<Future<List<CodedTile>>> bases = new ArrayList<>();
@@ -289,6 +299,17 @@ public record VideoEncoding(
       CodedTile.write(tiles, new SegmentFiles(draft.folder(), due.get(i).segment));
     }
     gop.forEach(each -> each.second.delete());
+  }
+
+  private List<BasePicture> scale(List<Taken> gop, Pass pass) throws IOException {
+    return EncodingPool.results(
+        gop.stream()
+            .map(each -> pool.job(() -> BasePicture.scale(each.second, pass.base.width())))
+            .toList());
+  }
+
+  private static int soundBytes(List<Taken> gop) {
+    return gop.stream().mapToInt(each -> Chunks.join(each.sound).length).sum();
   }
 
   private List<Future<List<List<CodedTile>>>> sharpRows(RawSecond second, List<Rendition> sharp) {

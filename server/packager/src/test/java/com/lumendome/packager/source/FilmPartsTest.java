@@ -119,16 +119,16 @@ class FilmPartsTest {
 
   @Test
   void anInterruptedPartGoesOnFromWhereItWas() throws IOException {
-    VideoShow show = new VideoShow("encore", film("film.mp4", "2", 8, "-g 2"), notes::add);
+    VideoShow show = new VideoShow("encore", film("film.mp4", "2", 4, "-g 2"), notes::add);
     PartStore parts = new PartStore(folder.resolve("parts"), show);
     FilmPart last = new FilmPart(2, 2);
     Path file = folder.resolve("cluster.yaml");
     LocalLeftovers leftovers = new LocalLeftovers(LocalCluster.create(file, 1), file);
     interruptAtItsEnd(parts, last);
     Path draft = Path.of(leftovers.find().of("encore").getFirst().folder());
-    Path kept = Files.createLink(folder.resolve("kept"), new ShowFolder(draft).index(4));
+    Path kept = Files.createLink(folder.resolve("kept"), new ShowFolder(draft).index(2));
 
-    assertThat(Files.isSameFile(new ShowFolder(parts.make(last, (_, _) -> {})).index(4), kept))
+    assertThat(Files.isSameFile(new ShowFolder(parts.make(last, (_, _) -> {})).index(2), kept))
         .isTrue();
     assertThat(parts.check(last).orElseThrow().made().firstPixels()).isNotEmpty();
 

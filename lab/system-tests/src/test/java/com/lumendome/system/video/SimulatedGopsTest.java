@@ -1,0 +1,89 @@
+package com.lumendome.system.video;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.lumendome.cli.Lumen;
+import com.lumendome.media.Grid;
+import com.lumendome.testing.KnownBug;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Crowds on a film whose GOPs of four seconds are as large as {@code publish} allows. */
+class SimulatedGopsTest {
+  private static final String HELD = "Every promise held.";
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void writeFilmAndTable() throws Exception {
+    TinyFilms.make(folder, "-f lavfi -i testsrc2=192x96:r=30:d=4 film.mp4");
+    StringBuilder table =
+        new StringBuilder("second,level,tile,bytes,psnr_db,base_gop,base_group\n");
+    for (int second = 0; second < 4; second++) {
+      for (int level = 0; level < Grid.LEVELS; level++) {
+        int bytes = level == Grid.BASE_LEVEL && second > 0 ? 50_000 : Grid.sphereBytes(level);
+        for (int tile = 0; tile < Grid.TILES; tile++) {
+          table.append(
+              "%s,%s,%s,%s,%s,4,6\n"
+                  .formatted(second, level, tile, bytes / Grid.TILES, 30 + 3 * level));
+        }
+      }
+    }
+    Files.writeString(folder.resolve("tiles.csv"), table);
+  }
+
+  /** The survivor has 1.5 Mbps for each, and all need the same key segments in the same seconds. */
+  @Test
+  void anAudienceInStepLosesASiteInMidGopAndNobodyStalls() throws IOException {
+    String said =
+        simulate(
+            """
+            generate: {site_viewers: [20, 20], site_link_mbps: [60, 60], timing: aligned,
+              history: 0, video: film.mp4, tiles: tiles.csv}
+            faults: [{at_s: 8.5, do: crash, target: s1}]
+            """);
+    assertThat(said).contains(HELD).containsPattern("resume +[12][0-9] +0 ");
+  }
+
+  @Test
+  void aStartAtAGopsEndIsInTimeOnThreeMbps() throws IOException {
+    assertThat(startAtAGopsEnd(3)).contains(HELD);
+  }
+
+  @Test
+  @KnownBug(journal = "mid-gop-start-is-late", failsWith = "base_deadline: broken")
+  void aStartAtAGopsEndIsInTimeOnTheSlowestLink() throws IOException {
+    assertThat(startAtAGopsEnd(1.6)).contains(HELD);
+  }
+
+  private String startAtAGopsEnd(double mbps) throws IOException {
+    Files.writeString(folder.resolve("head.csv"), "t_ms,yaw_deg,pitch_deg\n0,0,0\n30000,0,0\n");
+    Files.writeString(
+        folder.resolve("viewers.csv"),
+        "viewer,site,show,join_s,start_s,watch_s,link_mbps,rtt_ms,trace\n"
+            + "ann,s1,encore,1,7.9,10,%s,20,head.csv\n".formatted(mbps));
+    return simulate(
+        """
+        shows: [{id: encore, seconds: 30, video: film.mp4, tiles: tiles.csv}]
+        sites: [{id: s1, link_mbps: 100}]
+        viewers: viewers.csv
+        """);
+  }
+
+  private String simulate(String scenario) throws IOException {
+    Path file = folder.resolve("s.yaml");
+    Files.writeString(file, "name: s\nseed: 1\nduration_s: 18\n" + scenario);
+    StringWriter said = new StringWriter();
+    Lumen.commandLine()
+        .setOut(new PrintWriter(said))
+        .setErr(new PrintWriter(said))
+        .execute("simulate", file.toString(), "--out", folder.resolve("out").toString());
+    return said.toString();
+  }
+}
