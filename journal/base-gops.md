@@ -78,6 +78,8 @@ In Chromium, on a link of 25 Mbps with no delay, the first base picture after a 
 
 **The bounds are missed on slow links.** Under 10 Mbps the p99 rises by 190 to 280 ms, and under 3 Mbps one start in 100 to 200 [is now late](bugs/mid-gop-start-is-late.md). Those viewers start at the end of a GOP, and need it and the next key segment at once. A start at a key segment, such as a show's first, costs what it did.
 
+At the default quality the GOPs are smaller, and last 4 s in every film that was tried but the drive. With the church's sizes (85, 25, 25, 24) the four columns are 173, 457, 567 and 953 ms, and with the busker's (85, 51, 54, 48) 186, 496, 727 and 1,356, with no missed deadline. A film may still have GOPs of 300 kB, so the bug stays open.
+
 The site sends the earlier seconds in the same burst as the first that is shown, and asks its sources for all of them at once. The decoder takes only the references of the past, which are a third of its frames.
 
 | Not built | Why |
@@ -87,6 +89,8 @@ The site sends the earlier seconds in the same burst as the first that is shown,
 | The player rounds its first request down | It does not know the GOP before its welcome, so that costs a round trip. The site rounds, and a player that knows the show says so, or a stalled one would be sent its GOP again at a failover |
 | The decoder reorders | It holds two pictures back, so a show's last frames never come out, and the library promises pictures in the order of their frames. The base layer goes through the tiles' rewriter, alone |
 | The same for AV1 | It has no frames that can be skipped without parsing, and its shows would stop playing in older players. Not measured |
+
+**A wrong build.** With the base layer taken out of `DecodeSchedule`, the page decoded no sharp tile, while every test on the JVM passed. TeaVM had compiled `getOrDefault(segment, Map.of()).values()` as if the map were always the empty one. A plain `get` mended it. Why the same line was compiled rightly before is not known. Only the tests in a browser can show such a fault.
 
 ## What a site books
 

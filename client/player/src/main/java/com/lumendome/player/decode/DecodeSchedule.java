@@ -265,7 +265,7 @@ public final class DecodeSchedule<T> {
   /** Each tile's level, if a decoder has had its frame that is due now, and else 0. */
   public byte[] decodedLevels() {
     byte[] levels = new byte[Grid.TILES];
-    for (Clip clip : segments.getOrDefault(due / frameRate, Map.of()).values()) {
+    for (Clip clip : clipsOf(due / frameRate)) {
       if (clip.nextNumber() > due) {
         levels[clip.part] = (byte) clip.level;
       }
@@ -273,11 +273,17 @@ public final class DecodeSchedule<T> {
     return levels;
   }
 
+  /** TeaVM compiled {@code getOrDefault(segment, Map.of()).values()} as if it were always empty. */
+  private List<Clip> clipsOf(int segment) {
+    Map<Integer, Clip> clips = segments.get(segment);
+    return clips == null ? new ArrayList<>() : new ArrayList<>(clips.values());
+  }
+
   private void choose() {
     wanted.clear();
     int playing = due / frameRate;
     for (int segment = playing; segment <= playing + 1; segment++) {
-      segments.getOrDefault(segment, Map.of()).values().stream()
+      clipsOf(segment).stream()
           .filter(clip -> shares[clip.part] > 0)
           .sorted(byWorth)
           .limit(mostTiles)
