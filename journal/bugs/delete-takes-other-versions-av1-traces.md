@@ -13,6 +13,7 @@
 **What that left.** Chunks that earlier releases saved under a shared twin's own id stayed for good, even once both versions were deleted. And a twin with no chunks was deleted with either version, which took the viewer's viewing records of the other, and would have kept a backup's chunks from returning.
 
 Now a shared twin is deleted with the last of its versions, and never before. The control log says which are deleted: for a viewer by its bans, and for a show by a generation that the log itself decided, since a delete by 0.6.1 may have been followed by more such chunks. Until then the command names the versions that are left. A viewing record has the ticket's show in `sold`, so new records go with their own version at once.
+A version that is restored with `--despite-delete` gets a further era, so that it no longer counts as deleted.
 An AV1 show that 0.6.1 parted from its twin cannot be told from one that stood alone, and so goes only by its own id or by the title.
 
 **Tests.** `WholeFilmTest.aSharedTwinsOldTracesGoWithItsLastVersion`, `WholeFilmTest.aViewersDeleteOfOneVersionSparesAndNamesItsOldViewingOfASharedTwin`, `ViewingsTest.aDeleteOfOneVersionTakesOnlyItsOwnViewingsOfASharedTwin`, `UploadsAndDeletesTest.theTraceOfAViewerWhoPlaysATwinIsSavedUnderTheTicketsShow`, `WholeFilmTest.aDeleteNamesAndKeepsATwinThatMayBeAnotherVersions`.

@@ -66,6 +66,19 @@ class UncertainErasTest {
   }
 
   @Test
+  void aShowThatIsRestoredDespiteItsDeleteNoLongerCountsAsDeleted() throws IOException {
+    String backup = backUp(first);
+    first.lumen(0, "traces delete", "--show", ID);
+    try (ErasuresClient log = new ErasuresClient(first.cluster())) {
+      assertThat(log.summary().of(ID).holdsNothingOld()).isTrue();
+
+      first.lumen(0, "traces restore", backup, "--despite-delete", ID);
+
+      assertThat(log.summary().of(ID).holdsNothingOld()).isFalse();
+    }
+  }
+
+  @Test
   void aDeleteCoversWhatWasRestoredDespiteAnEarlierOne() throws IOException {
     String before = backUp(first);
     first.lumen(0, "traces delete", "--show", ID);

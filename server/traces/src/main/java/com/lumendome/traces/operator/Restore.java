@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import java.util.UUID;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -274,6 +275,10 @@ public final class Restore {
             .collect(Collectors.toSet());
     if (verdict(show, known) == Verdict.RESTORED && !known.log.of(id).held().containsAll(eras)) {
       client.erasures().commit(new RestoreEras(id, eras));
+    }
+    // An erased era cannot be held again, so its chunks return under a new name.
+    if (choices.despiteDelete().contains(show)) {
+      client.erasures().commit(new RestoreEras(id, Set.of(UUID.randomUUID().toString())));
     }
   }
 
