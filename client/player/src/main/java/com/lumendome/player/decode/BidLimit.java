@@ -47,7 +47,10 @@ public final class BidLimit {
         }
       }
     }
-    chosen.getOrDefault(segment, List.of()).forEach(tile -> seenMs[tile] *= KEEPING_FACTOR);
+    List<Integer> kept = chosen.get(segment);
+    if (kept != null) {
+      kept.forEach(tile -> seenMs[tile] *= KEEPING_FACTOR);
+    }
     return IntStream.range(0, Grid.TILES)
         .boxed()
         .sorted(Comparator.comparingDouble(tile -> -seenMs[tile]))
