@@ -35,7 +35,7 @@ The player and its predictor are a sixth of it, so no change to them could have 
 | Change | Gain | Outcome |
 |---|---|---|
 | The stock TLS engine, driven through two buffers for each thread (`BulkTls`) | Netty's part falls from 18 to 5 | Kept. Every viewer still uses BoringSSL's own records |
-| Adler-32 in place of CRC-32 | 22.9 GB/s against 11.9, alone | Kept |
+| Adler-32 in place of CRC-32 | 15 falls to 7 | Kept |
 | An XOR of words in place of CRC-32 | 48 GB/s on an array, but 27 against 15 in the crowd, on direct buffers | Lost. The small benchmark misled |
 | Opening records with the JDK's AES-GCM, or Corretto's | 2.9 and 3.4 GB/s here, against BoringSSL's 5.4 | Not built. It would gain about 4%, and the keys can be had only by reflection |
 | 400 live viewers a thread, not 200 | Sleeping falls from 11 to 7 | Not kept, for want of a margin to the next row |
@@ -43,13 +43,15 @@ The player and its predictor are a sixth of it, so no change to them could have 
 | Replayed bids | The player, predictor, scoring and collector go, which is 95. The log and the tape cost about 20 | Kept, as `--replay-bids` |
 | 700 replayed viewers a thread | 1.53 cores against 1.54 to 1.90, with a lateness of 16 ms at p99. With 1,000 it is 1.40 cores, and 59 ms | 600 is kept |
 
-These three runs of each had the slow XOR and 400 viewers a thread, so they are not of the code that was kept.
+The code that was kept, against the same edge with its short tick. The three crowds ran at once, three times, and changed cores each time.
 
-| Crowd | Cores | `worst5_db` |
-|---|---|---|
-| Before, in four runs | 2.35 to 2.66 | 36.08 to 36.17 |
-| Live | 2.26 to 2.51 | 36.10 to 36.18 |
-| Replayed | 1.54 to 1.90 | 36.07 to 36.16 |
+| Crowd | Cores | Median's gain | Times the floor | `worst5_db` | Its lateness at p99, ms |
+|---|---|---|---|---|---|
+| Before | 2.62, 2.53, 2.37 | | 2.9 | 36.15 to 36.20 | 15 to 27 |
+| Live | 2.30, 2.12, 2.23 | 12% | 2.5 | 36.13 to 36.21 | 13 to 16 |
+| Replayed | 1.41, 1.52, 1.53 | 40% | 1.7 | 36.16 to 36.19 | 8 to 9 |
+
+A fourth run of each new crowd, beside other loads, took 2.52 cores live and 1.25 replayed. So the live crowd's gain is not much larger than the spread.
 
 ## Replayed bids
 

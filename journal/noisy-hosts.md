@@ -18,6 +18,8 @@ The fault `noisy_host` freezes one process for a share of its time, in pauses of
 
 With the fault itself, whose pauses follow from the seed, the edge gave 33.43 and 33.75 dB, and the crowd 35.65. None stalled.
 
+With the short tick, and tiles that are due 30 ms early, three runs of each gave 33.54 to 34.29 dB for a paused edge, and 35.87 to 36.02 for a paused crowd. Without noise it was 36.13 to 36.21, and 35.11 on 0.8 of the link. Again none stalled.
+
 **The edge loses picture, and the crowd makes the stalls.** A paused edge sells nothing and its link is idle, so it loses sharp tiles and nothing else. A paused crowd must do all its work in the time that is left. In the one run in which it could not, it was seconds late, and 103 deadlines were missed. The simulator's crowd needs no CPU, and loses only 0.05 dB.
 
 That fits the peak, where the starved machine's own crowd had all 174 late starts, but it was not tried there. A real host also stops single cores, with their kernel work, which this fault does not.
