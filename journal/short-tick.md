@@ -48,9 +48,26 @@ The runs of 0.6.1 are from another hour, and its first two scenarios ran side by
 
 **The aim is missed.** The p99 is just above 35 ms at full sites, and four of their seven runs had a regrant of 100 ms or more. The big site misses all three limits.
 
-**The premiere may pay for it in its join.** Three of its four runs with the short tick scored 1.4 to 2 dB below the one with the long tick, and their viewers were ready later. 0.6.1 scored as low when it shared the machine. All 2,000 join within 2 s, and a twentieth of this run is 1.3 s. The likely cause is that the edge takes 20% more CPU there, and so passes the point at which sharp tiles give way to handshakes. That was not traced. If it holds, tick long while callers wait.
+**The premiere may pay for it in its join.** Three of its four runs with the short tick scored 1.4 to 2 dB below the one with the long tick, and their viewers were ready later. 0.6.1 scored as low when it shared the machine. All 2,000 join within 2 s, and a twentieth of this run is 1.3 s. The likely cause is that the edge takes 20% more CPU there, and so passes the point at which sharp tiles give way to handshakes.
 
 Three network threads on four cores wait less for a core than four do, but gained nothing clear, so there are still four.
+
+## Short bursts in a rush
+
+The premiere was played six more times, in turn, on a host that was not quiet. The last column counts the ticks that were short of CPU in the 5 s that held the join. Later stretches had at most 29, except in the first run.
+
+| Tick, ms | Bursts | Lost to the host, s | `worst5_db` | Regrant p50, ms | p99 | Longest | Cores | Ticks short of CPU |
+|---|---|---|---|---|---|---|---|---|
+| 25 | Long | 197 | 29.69 | 42 | 624 | 1,874 | 2.32 | 75 |
+| | | 2 | 36.23 | 26 | 53 | 90 | 1.87 | 0 |
+| **12.5** | **Short** | 108 | 34.33 | 18 | 58 | 161 | 2.11 | 159 |
+| | | 70 | 34.55 | 18 | 56 | 82 | 2.06 | 153 |
+| 12.5 | Long | 15 | 35.16 | 16 | 43 | 72 | 1.86 | 121 |
+| | | 4 | 36.37 | 16 | 40 | 72 | 1.90 | 15 |
+
+So the picture is lost in the join, when the edge is short of CPU. The host's noise hides how much of that is the bursts'. With distant viewers, long bursts took a tenth less CPU.
+
+Long bursts for good were then built, and lost elsewhere. At a site with link to spare, viewers' own links are busy, and the simulated p99 of `LargeSiteStoriesTest` rose from under 25 ms to 44. So short bursts stay. The next thing to try is to send long ones before CPU is short, as soon as callers wait or the serving threads take half of the cores.
 
 ## What lost
 
