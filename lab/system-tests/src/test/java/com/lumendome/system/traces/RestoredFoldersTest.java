@@ -149,6 +149,8 @@ class RestoredFoldersTest {
     club.stop(STORES);
     startStores();
     save(club, SHOW, "dan", 0);
+    // Two stores confirm it. The copy of a third that lacked it would be no older than its disk.
+    soon(() -> assertThat(club.lumen(3, "status")).containsPattern("traces1 .*peers_behind 0"));
 
     club.stop(STORES);
     putCopiesBack();

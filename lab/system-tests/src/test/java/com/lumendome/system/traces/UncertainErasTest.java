@@ -10,7 +10,6 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
-import com.lumendome.state.erasures.Erasures;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry;
@@ -82,7 +81,9 @@ class UncertainErasTest {
   void aDeleteCoversWhatWasRestoredDespiteAnEarlierOne() throws IOException {
     String before = backUp(first);
     first.lumen(0, "traces delete", "--show", ID);
-    try (OperatorClient operator = new OperatorClient(first.cluster(), Duration.ofSeconds(30))) {
+    try (ErasuresClient log = new ErasuresClient(first.cluster());
+        OperatorClient operator = new OperatorClient(first.cluster(), Duration.ofSeconds(30))) {
+      int generation = log.summary().of(ID).generation();
       byte[] chunk = new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode();
       soon(
           () ->
@@ -90,7 +91,7 @@ class UncertainErasTest {
                   "traces1",
                   "POST",
                   TraceServer.RESTORE_PATH,
-                  new Entry.Chunk(SHOW, "bob", chunk, Erasures.FIRST_GENERATION).encode()));
+                  new Entry.Chunk(SHOW, "bob", chunk, generation).encode()));
     }
     String after = backUp(first);
     start(second);

@@ -1,6 +1,5 @@
 package com.lumendome.traces.operator;
 
-import java.util.UUID;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
