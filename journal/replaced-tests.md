@@ -224,5 +224,5 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | Test | Change | Why |
 |---|---|---|
 | `UncertainErasTest.aDeleteCoversWhatWasRestoredDespiteAnEarlierOne` | It reads the show's generation from the log | It assumed the first delete's number, which is now random. What it asserts is unchanged |
-| `RestoredFoldersTest.withoutTheLogStoresThatRestartAreReadyAndThoseOnCopiesAreNot` | It waits until all three stores have the last chunk | Once, a store was stopped before it had that chunk, by the times in its log. Its copy was then its true disk, and it was rightly sure. What it asserts is unchanged |
+| `RestoredFoldersTest.withoutTheLogStoresThatRestartAreReadyAndThoseOnCopiesAreNot` | It waits until all three stores have the last chunk | Once, a store on a copy was sure of its disk. By the code, it had been stopped before it had that chunk, so the copy was its true disk. What it asserts is unchanged |
 | `RunIT.alsoWhenItDiesAmidTheirMoves` | `CrashedSite` counts a guest with an open connection among the crashed site's viewers | A guest whose move was slow was counted at neither site. That cause is a guess, and the bound is wider for it |

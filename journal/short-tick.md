@@ -69,6 +69,21 @@ So the picture is lost in the join, when the edge is short of CPU. The host's no
 
 Long bursts for good were then built, and lost elsewhere. At a site with link to spare, viewers' own links are busy, and the simulated p99 of `LargeSiteStoriesTest` rose from under 25 ms to 44. So short bursts stay. The next thing to try is to send long ones before CPU is short, as soon as callers wait or the serving threads take half of the cores.
 
+## Beside 0.6.1, on a quiet host
+
+`./lumen run scenarios/full-site.yaml --network far`, three times each and in turn, on 32 cores. No run lost over 7 s to its host, stalled or broke a promise. The new rows have every change of this release, and its crowd leaves in turn.
+
+| Version | `worst5_db` | Gbps | Cores | Memory, MB | Regrant p99, ms | Longest | Clearing p99 | Ready p99 |
+|---|---|---|---|---|---|---|---|---|
+| 0.6.1 | 36.08 | 9.54 | 1.83 | 2,615 | 56 | 97 | 5.1 | 370 |
+| | 36.12 | 9.55 | 1.77 | 2,603 | 53 | 85 | 5.2 | 328 |
+| | 36.11 | 9.56 | 1.70 | 2,613 | 54 | 98 | 5.0 | 374 |
+| New | 35.20 | 9.23 | 2.09 | 1,735 | 38 | 70 | 4.2 | 569 |
+| | 36.14 | 9.54 | 2.01 | 1,744 | 36 | 58 | 3.9 | 313 |
+| | 36.16 | 9.55 | 1.90 | 1,742 | 35 | 60 | 3.8 | 287 |
+
+So the join can lose its picture on a quiet host too, and the edge takes 13% more CPU.
+
 ## What lost
 
 | Option | Why not |
