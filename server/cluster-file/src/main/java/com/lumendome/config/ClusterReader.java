@@ -213,12 +213,17 @@ final class ClusterReader {
 
   private List<Member> members(List<YamlValue> entries, Role role) {
     return entries.stream()
-        .map(entry -> member(entry.only("id", "address", "listen", "data"), role))
+        .map(
+            entry ->
+                member(entry.only("id", "address", "listen", "data", "region"), role)
+                    .in(SitePlace.readRegion(entry)))
         .toList();
   }
 
   private Member origin(YamlValue entry) {
-    Member origin = member(entry.only("id", "address", "listen", "data", "link_mbps"), Role.ORIGIN);
+    Member origin =
+        member(entry.only("id", "address", "listen", "data", "region", "link_mbps"), Role.ORIGIN)
+            .in(SitePlace.readRegion(entry));
     return entry
         .find("link_mbps")
         .map(mbps -> origin.withLinkMbps(mbps.number(0.1, 1e6)))

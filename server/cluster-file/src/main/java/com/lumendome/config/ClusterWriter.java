@@ -157,6 +157,7 @@ final class ClusterWriter {
     if (Double.isFinite(member.linkMbps())) {
       entry.put("link_mbps", member.linkMbps());
     }
+    member.region().ifPresent(region -> entry.put("region", region));
     return entry;
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.config;
 
 import com.lumendome.media.BadInputException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param data its folder, if not the one that {@link ClusterFile#dataFolder} picks
  * @param linkMbps an origin's wire rate, before the byte scale; infinite if it is not stated
  * @param sealed whether it is a trace store whose group takes no more chunks
+ * @param region the one that its entry states. An edge's is its {@link SitePlace site's}
  */
 public record Member(
     String id,
@@ -21,7 +23,8 @@ public record Member(
     Address listen,
     @Nullable Path data,
     double linkMbps,
-    boolean sealed) {
+    boolean sealed,
+    Optional<String> region) {
   private static final Pattern ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
 
   public Member {
@@ -29,7 +32,7 @@ public record Member(
   }
 
   public Member(String id, Role role, Address address, Address listen, @Nullable Path data) {
-    this(id, role, address, listen, data, Double.POSITIVE_INFINITY, false);
+    this(id, role, address, listen, data, Double.POSITIVE_INFINITY, false, Optional.empty());
   }
 
   public Member(String id, Role role, Address address) {
@@ -37,11 +40,15 @@ public record Member(
   }
 
   public Member withLinkMbps(double mbps) {
-    return new Member(id, role, address, listen, data, mbps, sealed);
+    return new Member(id, role, address, listen, data, mbps, sealed, region);
   }
 
   public Member asSealed() {
-    return new Member(id, role, address, listen, data, linkMbps, true);
+    return new Member(id, role, address, listen, data, linkMbps, true, region);
+  }
+
+  public Member in(Optional<String> stated) {
+    return new Member(id, role, address, listen, data, linkMbps, sealed, stated);
   }
 
   /** Ids name files and appear in certificates and logs, so they are plain. */

@@ -141,7 +141,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
           old.listen(),
           old.data(),
           member.linkMbps(),
-          member.sealed());
+          member.sealed(),
+          member.region());
     }
 
     private SiteSpec own(SiteSpec site) {

@@ -40,10 +40,12 @@ public record SitePlace(
 
   /** Takes a site's entry in a cluster file or a scenario. */
   public static SitePlace read(YamlValue site) {
-    return new SitePlace(
-            site.find("region").map(name -> name.as(Member::checkId)),
-            site.find("location").map(Coordinates::read))
+    return new SitePlace(readRegion(site), site.find("location").map(Coordinates::read))
         .filledAt(readFillMbps(site));
+  }
+
+  static Optional<String> readRegion(YamlValue entry) {
+    return entry.find("region").map(name -> name.as(Member::checkId));
   }
 
   public static Optional<Double> readFillMbps(YamlValue entry) {

@@ -54,6 +54,15 @@ public record SiteSpec(
   }
 
   public SiteSpec(Member member, Address viewerAddress, double linkMbps, List<String> neighbors) {
+    this(member, viewerAddress, linkMbps, neighbors, SitePlace.UNSTATED);
+  }
+
+  public SiteSpec(
+      Member member,
+      Address viewerAddress,
+      double linkMbps,
+      List<String> neighbors,
+      SitePlace place) {
     this(
         member,
         viewerAddress,
@@ -63,7 +72,7 @@ public record SiteSpec(
         OptionalInt.empty(),
         OptionalInt.empty(),
         neighbors,
-        SitePlace.UNSTATED,
+        place,
         DEFAULT_CACHE_MEMORY_MB,
         DEFAULT_CACHE_DISK_MB,
         List.of());

@@ -40,6 +40,7 @@ public final class StarterFile {
                       site.viewerAddress(),
                       plain(site.linkMbps()),
                       String.join(", ", site.neighbors())))
+          .append(site.place().region().map(it -> "    region: \"" + it + "\"\n").orElse(""))
           .append(options);
     }
     return """
@@ -54,15 +55,16 @@ public final class StarterFile {
       ticket_life_s: 3600   # how long after its sale a ticket can begin a viewing
       byte_scale: %s         # below 1, shrinks every tile and link alike, for trials
 
-      # Every node also takes 'listen' (if it binds another address than others dial) and 'data'.
+      # Every node also takes 'listen' (if it binds another address than others dial), 'data' and
+      # 'region', a name for the machines that may fail together.
       # Origins serve shows and issue tickets. With two, either may fail.
       origins:
       %s
-      # Registrars keep each viewer to one site. Three to a group, on three machines.
+      # Registrars keep each viewer to one site. Three to a group, best in three regions.
       registrar_groups:
         - members:
       %s
-      # Trace stores save viewers' head traces. Three to a group, on three machines.
+      # Trace stores save viewers' head traces. Three to a group, best in three regions.
       trace_groups:
         - members:
       %s
@@ -81,7 +83,13 @@ public final class StarterFile {
 
   private static String members(List<Member> members) {
     return members.stream()
-        .map(member -> "- {id: %s, address: \"%s\"}".formatted(member.id(), member.address()))
+        .map(
+            member ->
+                "- {id: %s, address: \"%s\"%s}"
+                    .formatted(
+                        member.id(),
+                        member.address(),
+                        member.region().map(it -> ", region: \"" + it + "\"").orElse("")))
         .collect(joining("\n"));
   }
 }

@@ -5,6 +5,7 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.config.Settings;
+import com.lumendome.config.SitePlace;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.host.files.AtomicFiles;
 import java.io.IOException;
@@ -14,10 +15,13 @@ import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Lays out a cluster on loopback: two origins, one group of each kind, and a ring of sites. */
@@ -34,10 +38,21 @@ public final class LocalCluster {
 
   /** Uses the ports from {@code firstPort} up: {@link #ports} of them. */
   public static ClusterFile of(Settings settings, int sites, int firstPort) {
+    return of(settings, sites, firstPort, List.of());
+  }
+
+  /** Each region gets an arc of the ring, and the other nodes go to the regions in turn. */
+  public static ClusterFile of(Settings settings, int sites, int firstPort, List<String> regions) {
+    IntFunction<Optional<String>> region =
+        turn ->
+            regions.isEmpty() ? Optional.empty() : Optional.of(regions.get(turn % regions.size()));
     IntSupplier ports = IntStream.iterate(firstPort, port -> port + 1).iterator()::nextInt;
-    List<Member> origins = members("origin", 2, Role.ORIGIN, ports);
-    List<Member> registrars = members("registrar", ClusterFile.GROUP_SIZE, Role.REGISTRAR, ports);
-    List<Member> traces = members("traces", ClusterFile.GROUP_SIZE, Role.TRACES, ports);
+    Supplier<Optional<String>> places =
+        IntStream.iterate(0, turn -> turn + 1).mapToObj(region).iterator()::next;
+    List<Member> origins = members("origin", 2, Role.ORIGIN, ports, places);
+    List<Member> registrars =
+        members("registrar", ClusterFile.GROUP_SIZE, Role.REGISTRAR, ports, places);
+    List<Member> traces = members("traces", ClusterFile.GROUP_SIZE, Role.TRACES, ports, places);
     List<SiteSpec> specs = new ArrayList<>();
     while (specs.size() < sites) {
       int at = specs.size();
@@ -48,7 +63,8 @@ public final class LocalCluster {
               .distinct()
               .mapToObj(other -> "s" + (other + 1))
               .toList();
-      specs.add(new SiteSpec(edge, Address.loopback(ports.getAsInt()), 10_000, neighbors));
+      SitePlace place = new SitePlace(region.apply(at * regions.size() / sites), Optional.empty());
+      specs.add(new SiteSpec(edge, Address.loopback(ports.getAsInt()), 10_000, neighbors, place));
     }
     return new ClusterFile(settings, origins, List.of(registrars), List.of(traces), specs);
   }
@@ -91,9 +107,13 @@ public final class LocalCluster {
     }
   }
 
-  private static List<Member> members(String prefix, int count, Role role, IntSupplier ports) {
+  private static List<Member> members(
+      String prefix, int count, Role role, IntSupplier ports, Supplier<Optional<String>> regions) {
     return IntStream.rangeClosed(1, count)
-        .mapToObj(number -> new Member(prefix + number, role, Address.loopback(ports.getAsInt())))
+        .mapToObj(
+            number ->
+                new Member(prefix + number, role, Address.loopback(ports.getAsInt()))
+                    .in(regions.get()))
         .toList();
   }
 }

@@ -31,12 +31,16 @@ final class Regions {
       }
     }
     for (FleetMap.Entry site : sites) {
-      // No stated region has a space in its name.
-      String founded = "around " + site.id();
+      String founded = around(site.id());
       if (regions.putIfAbsent(site.id(), founded) == null) {
         beside.apply(site.id()).forEach(id -> regions.putIfAbsent(id, founded));
       }
     }
     return regions;
+  }
+
+  /** No stated region has a space in its name. */
+  static String around(String place) {
+    return "around " + place;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.config.Member;
 import com.lumendome.config.Security;
 import com.lumendome.config.Settings;
 import com.lumendome.config.StarterFile;
@@ -14,7 +15,9 @@ import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -53,6 +56,14 @@ public final class InitCommand implements Callable<Integer> {
   @Option(names = "--plain", description = "No TLS, on loopback only, so that a browser can watch.")
   private boolean plain;
 
+  @Option(
+      names = "--regions",
+      paramLabel = "NAME",
+      split = ",",
+      description =
+          "Spreads the sites and each group over these. With three or more, no group dies with a region.")
+  private List<String> regions = new ArrayList<>();
+
   @Spec private CommandSpec spec;
 
   @Override
@@ -62,6 +73,10 @@ public final class InitCommand implements Callable<Integer> {
     }
     if (!(byteScale >= MIN_BYTE_SCALE && byteScale <= 1)) {
       throw new BadInputException("--byte-scale must be from 0.0001 to 1, not " + byteScale);
+    }
+    regions.forEach(Member::checkId);
+    if (Set.copyOf(regions).size() < regions.size()) {
+      throw new BadInputException("--regions names a region twice");
     }
     Path file = folder.resolve("cluster.yaml");
     Settings settings =
@@ -73,7 +88,7 @@ public final class InitCommand implements Callable<Integer> {
         throw new BadInputException(precious + " exists already; choose another folder");
       }
     }
-    ClusterFile cluster = LocalCluster.of(settings, sites, firstPort);
+    ClusterFile cluster = LocalCluster.of(settings, sites, firstPort, regions);
     AtomicFiles.write(file, StarterFile.text(cluster).getBytes(UTF_8));
     KeyMaker.issueMissing(cluster);
     spec.commandLine()

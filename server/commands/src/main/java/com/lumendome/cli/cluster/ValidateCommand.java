@@ -68,6 +68,7 @@ public final class ValidateCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     out.print(sites(cluster).listing());
     describeMirror(cluster).ifPresent(out::println);
+    SharedFates.of(cluster).forEach(fate -> out.println("WARNING: " + fate));
     mistakes.forEach(
         mistake -> spec.commandLine().getErr().println("lumen: " + Excerpt.of(mistake)));
     out.println(
