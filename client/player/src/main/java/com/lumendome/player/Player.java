@@ -4,6 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.buffer.PartialBase;
 import com.lumendome.player.buffer.TileBuffer;
 import com.lumendome.player.clock.PlayClock;
@@ -150,6 +151,12 @@ public final class Player {
   public void recall(List<String> addresses, String lastAddress) {
     addresses.forEach(failover.sites()::knows);
     failover.sites().returnTo(lastAddress);
+  }
+
+  /** Takes, before the first tick, the ticket's range. Play begins, seeks and ends within it. */
+  public void limitTo(ShowRange range) {
+    buffer.limitTo(range);
+    clock.enterRange();
   }
 
   /** Says, before the first tick, that the clock waits for {@link #resume}. The buffer fills. */
@@ -597,8 +604,9 @@ public final class Player {
 
     @Override
     public Dialer.Connection dial(String address, Hello hello) {
+      Hello ranged = buffer.range().isWhole() ? hello : hello.and(Ability.RANGE);
       return dialer.dial(
-          address, receiver.ticket(), receiver.prefersAv1() ? hello.and(Ability.AV1) : hello);
+          address, receiver.ticket(), receiver.prefersAv1() ? ranged.and(Ability.AV1) : ranged);
     }
   }
 }

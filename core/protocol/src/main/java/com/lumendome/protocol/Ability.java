@@ -76,6 +76,9 @@ public enum Ability {
    * that lacks its position's segment is sent that GOP from its start.
    */
   GOPS,
+
+  /** The client keeps within its ticket's range. A site refuses such a ticket from any other. */
+  RANGE,
   ;
 
   public String word() {

@@ -73,14 +73,19 @@ public record Ticket(
   }
 
   /**
-   * What a site of 0.5.0 ignores. Each is empty, or 0, if the ticket does not say.
+   * What only some tickets have. Each is empty, or 0, if the ticket does not say.
    *
    * @param near where the storefront says that the viewer is, as the text of a {@code ViewerPlace}
    * @param showing the name of the showing, which begins at {@code startMs} since 1970
    * @param twin the same film in another codec, which the viewer may watch instead
    */
-  public record Extras(String near, String showing, long startMs, Optional<Digest> twin) {
+  public record Extras(
+      String near, String showing, long startMs, Optional<Digest> twin, Terms terms) {
     public static final Extras NONE = new Extras("", "", 0, Optional.empty());
+
+    public Extras(String near, String showing, long startMs, Optional<Digest> twin) {
+      this(near, showing, startMs, twin, Terms.NONE);
+    }
   }
 
   /**
@@ -132,8 +137,19 @@ public record Ticket(
         null);
   }
 
-  /** The ticket as it holds for a viewer who watches its twin. */
-  public Ticket withTwin(Digest chosen) {
+  public Terms terms() {
+    return extras.terms();
+  }
+
+  /** Its own show first. */
+  public List<Terms.Camera> cameras() {
+    return Stream.concat(
+            Stream.of(new Terms.Camera(show, extras.twin())), terms().cameras().stream())
+        .toList();
+  }
+
+  /** The ticket as it holds for a viewer who watches its twin, or another of its cameras. */
+  public Ticket watching(Digest chosen) {
     return with(chosen, epochs, follows);
   }
 
@@ -168,7 +184,8 @@ public record Ticket(
   }
 
   public Instant ends() {
-    return expires.plus(VIEWING);
+    Instant latest = expires.plus(VIEWING);
+    return terms().ends().filter(latest::isAfter).orElse(latest);
   }
 
   /** Throws {@link BadInputException} unless a viewing may begin at this time. */
@@ -182,15 +199,17 @@ public record Ticket(
   }
 
   public static String checkViewer(String viewer) {
-    if (viewer.isBlank()
-        || viewer.getBytes(UTF_8).length > MAX_VIEWER_BYTES
-        || !UTF_8.newEncoder().canEncode(viewer)
-        || viewer.chars().anyMatch(Character::isISOControl)) {
+    return checkName("a viewer's name", viewer);
+  }
+
+  public static String checkName(String what, String name) {
+    if (name.isBlank()
+        || name.getBytes(UTF_8).length > MAX_VIEWER_BYTES
+        || !UTF_8.newEncoder().canEncode(name)
+        || name.chars().anyMatch(Character::isISOControl)) {
       throw new BadInputException(
-          "a viewer's name is 1 to "
-              + MAX_VIEWER_BYTES
-              + " bytes of text, with no control characters");
+          what + " is 1 to " + MAX_VIEWER_BYTES + " bytes of text, with no control characters");
     }
-    return viewer;
+    return name;
   }
 }

@@ -25,6 +25,7 @@ import java.security.PrivateKey;
 import java.security.interfaces.ECPublicKey;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Set;
 
 /**
  * How a ticket key signs. AWS-LC does the work wherever the JDK would be slow, so a site loads it
@@ -43,6 +44,15 @@ public enum TicketAlgorithm {
 
   JWSHeader header(String keyId) {
     return new JWSHeader.Builder(JWSAlgorithm.parse(name())).keyID(keyId).build();
+  }
+
+  /** For a ticket that a program which does not know its {@link Terms} must refuse. */
+  JWSHeader criticalHeader(String keyId) {
+    return new JWSHeader.Builder(JWSAlgorithm.parse(name()))
+        .keyID(keyId)
+        .criticalParams(Set.of(Terms.CRITICAL))
+        .customParam(Terms.CRITICAL, true)
+        .build();
   }
 
   int signatureBytes() {
@@ -64,9 +74,11 @@ public enum TicketAlgorithm {
 
   JWSVerifier verifier(JWK key) throws JOSEException {
     if (this == RS256) {
-      return new RSASSAVerifier(key.toRSAKey());
+      return new RSASSAVerifier(key.toRSAKey().toRSAPublicKey(), Set.of(Terms.CRITICAL));
     }
-    JWSVerifier verifier = new ECDSAVerifier((ECPublicKey) inAwsLc(key.toECKey().toPublicKey()));
+    JWSVerifier verifier =
+        new ECDSAVerifier(
+            (ECPublicKey) inAwsLc(key.toECKey().toPublicKey()), Set.of(Terms.CRITICAL));
     verifier.getJCAContext().setProvider(AmazonCorrettoCryptoProvider.INSTANCE);
     return verifier;
   }

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Signs tickets. Needs the private ticket keys, which origins hold. Any thread may use it. */
 public final class TicketIssuer {
-  private record Signer(JWSHeader header, JWSSigner key) {}
+  private record Signer(JWSHeader header, JWSHeader criticalHeader, JWSSigner key) {}
 
   private final List<JWK> keys;
   private final Map<String, Signer> signers = new HashMap<>();
@@ -37,7 +37,11 @@ public final class TicketIssuer {
       for (JWK key : keys) {
         TicketAlgorithm algorithm = TicketAlgorithm.of(key);
         signers.put(
-            key.getKeyID(), new Signer(algorithm.header(key.getKeyID()), algorithm.signer(key)));
+            key.getKeyID(),
+            new Signer(
+                algorithm.header(key.getKeyID()),
+                algorithm.criticalHeader(key.getKeyID()),
+                algorithm.signer(key)));
       }
     } catch (JOSEException e) {
       throw new BadInputException(
@@ -81,8 +85,10 @@ public final class TicketIssuer {
     // A null claim is left out.
     SignedJWT jwt =
         new SignedJWT(
-            signer.header,
-            new JWTClaimsSet.Builder()
+            extras.terms().limits() ? signer.criticalHeader : signer.header,
+            extras
+                .terms()
+                .addTo(new JWTClaimsSet.Builder())
                 .subject(ticket.viewer())
                 .claim(Tickets.SHOW_CLAIM, ticket.show().toString())
                 .issuer(unlessEmpty(ticket.issuer()))
@@ -109,7 +115,14 @@ public final class TicketIssuer {
     } catch (JOSEException e) {
       throw new IllegalStateException("cannot sign a ticket", e);
     }
-    return jwt.serialize();
+    String signed = jwt.serialize();
+    if (signed.length() > Tickets.MAX_LENGTH) {
+      throw new BadInputException(
+          "a ticket has at most "
+              + Tickets.MAX_LENGTH
+              + " characters; name fewer countries or cameras");
+    }
+    return signed;
   }
 
   /**

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Verifies tickets, with public keys only. Any thread may use it. */
 public final class Tickets {
-  public static final int MAX_LENGTH = 2_048;
+  public static final int MAX_LENGTH = 4_096;
 
   public static final String SHOW_CLAIM = "show";
   static final String VIEWER_SERIAL_CLAIM = "rev";
@@ -199,6 +199,7 @@ public final class Tickets {
         Objects.requireNonNullElse(claims.getStringClaim(NEAR_CLAIM), ""),
         Objects.requireNonNullElse(claims.getStringClaim(SHOWING_CLAIM), ""),
         Objects.requireNonNullElse(claims.getLongClaim(START_CLAIM), 0L),
-        Optional.ofNullable(claims.getStringClaim(TWIN_CLAIM)).map(Digest::parse));
+        Optional.ofNullable(claims.getStringClaim(TWIN_CLAIM)).map(Digest::parse),
+        Terms.of(claims));
   }
 }

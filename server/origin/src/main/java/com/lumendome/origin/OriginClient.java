@@ -152,7 +152,7 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
       String idOrTitle, List<String> viewers, @Nullable Integer lifeS, @Nullable Instant opens)
       throws IOException {
     return buy(new TicketOffice.Order(
-            idOrTitle, new ArrayList<>(viewers), lifeS, opens, null, null, null, null))
+            idOrTitle, new ArrayList<>(viewers), lifeS, opens, null, null, null))
         .tickets();
   }
 
@@ -163,26 +163,29 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
     if (order.lifeS() != null) {
       TicketOffice.checkLife(order.lifeS());
     }
-    String show = order.show();
+
     BadInputException unknown =
-        order.showing() == null ? unknown(String.valueOf(show)) : unknownShowing(order.showing());
+        order.showing() == null
+            ? unknown(String.valueOf(order.show()))
+            : unknownShowing(order.showing());
     List<String> tickets = new ArrayList<>();
     List<List<String>> sites = new ArrayList<>();
-    while (tickets.size() < viewers.size()) {
+    TicketOffice.Issued issued = null;
+    do {
       int end = Math.min(viewers.size(), tickets.size() + BATCH);
-      TicketOffice.Order batch = order.part(show, viewers.subList(tickets.size(), end));
-      TicketOffice.Issued issued =
+      TicketOffice.Order batch = order.part(issued, viewers.subList(tickets.size(), end));
+      issued =
           fromAny(
               "sell the show",
               unknown,
               id -> client.post(id, TicketOffice.ISSUE_PATH, batch, TicketOffice.Issued.class));
-      show = issued.show();
+
       tickets.addAll(issued.tickets());
       sites.addAll(
           Objects.requireNonNullElse(
               issued.sites(), Collections.nCopies(issued.tickets().size(), List.of())));
-    }
-    return new TicketOffice.Issued(String.valueOf(show), tickets, sites);
+    } while (tickets.size() < viewers.size());
+    return new TicketOffice.Issued(issued.show(), tickets, sites, issued.cameras());
   }
 
   /** One request to one origin. */

@@ -17,22 +17,33 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Says where an IP address is, by the longest range that holds it. Each line of its file is {@code
- * RANGE,SITE} or {@code RANGE,LATITUDE,LONGITUDE}. Any thread may use it.
+ * RANGE,SITE} or {@code RANGE,LATITUDE,LONGITUDE}, and may end in {@code ,COUNTRY}. With a country,
+ * the place may be empty. Any thread may use it.
  */
 public final class AddressRanges {
   public static final AddressRanges NONE = new AddressRanges();
 
   /** About 15 MB of heap, in every origin and site. */
   static final int MAX_RANGES = 200_000;
+
+  /** Kosovo has no code in ISO 3166, and every table of addresses gives it this one. */
+  private static final Set<String> COUNTRIES =
+      Stream.concat(Stream.of(Locale.getISOCountries()), Stream.of("XK"))
+          .collect(Collectors.toUnmodifiableSet());
+
+  private static final Pattern WITH_COUNTRY = Pattern.compile("(.*?)\\s*,\\s*(\\p{Alpha}+)");
 
   private static final int MOST_NAMED = 10;
   private static final long MAX_BYTES = 100L * MAX_RANGES;
@@ -56,6 +67,7 @@ public final class AddressRanges {
   }
 
   private final Map<Prefix, ViewerPlace> places = new HashMap<>();
+  private final Map<Prefix, String> countries = new HashMap<>();
   private final Set<Integer> longestFirst = new TreeSet<>(Comparator.reverseOrder());
 
   private final List<Integer> skippedLines = new ArrayList<>();
@@ -107,14 +119,38 @@ public final class AddressRanges {
     }
   }
 
+  /** Returns the code in capitals. */
+  public static String checkCountry(String text) {
+    String code = text.toUpperCase(Locale.ROOT);
+    if (!COUNTRIES.contains(code)) {
+      throw new BadInputException(
+          "a country is its two letters in ISO 3166, such as NO or GB, not '"
+              + Excerpt.of(text)
+              + "'");
+    }
+    return code.intern();
+  }
+
+  public boolean hasCountries() {
+    return !countries.isEmpty();
+  }
+
+  /** Empty if no range with a country holds the address. */
+  public String countryOf(InetAddress address) {
+    return longest(countries, address).orElse("");
+  }
+
   public ViewerPlace placeOf(InetAddress address) {
+    return longest(places, address).orElse(ViewerPlace.UNKNOWN);
+  }
+
+  private <T> Optional<T> longest(Map<Prefix, T> table, InetAddress address) {
     Prefix whole = Prefix.of(address);
     int leastBits = whole.bits - Byte.SIZE * address.getAddress().length;
     return longestFirst.stream()
         .filter(bits -> bits >= leastBits)
-        .flatMap(bits -> Stream.ofNullable(places.get(whole.first(bits))))
-        .findFirst()
-        .orElse(ViewerPlace.UNKNOWN);
+        .flatMap(bits -> Stream.ofNullable(table.get(whole.first(bits))))
+        .findFirst();
   }
 
   static AddressRanges read(Path file, SiteDistances fleet) {
@@ -136,11 +172,17 @@ public final class AddressRanges {
       try {
         if (!line.isEmpty() && !line.startsWith("#")) {
           String[] fields = line.split("\\s*,\\s*", 2);
+          String rest = fields.length < 2 ? "" : fields[1];
+          Matcher split = WITH_COUNTRY.matcher(rest);
+          String country = split.matches() ? checkCountry(split.group(2)) : "";
+          String where = country.isEmpty() ? rest : split.group(1);
+          boolean countryAlone = where.isEmpty() && !country.isEmpty();
           ViewerPlace place =
-              byText.computeIfAbsent(
-                  fields.length < 2 ? "" : fields[1], text -> usable(text, fleet));
-          table.add(fields[0], place);
-          if (place.equals(ViewerPlace.UNKNOWN)) {
+              countryAlone
+                  ? ViewerPlace.UNKNOWN
+                  : byText.computeIfAbsent(where, text -> usable(text, fleet));
+          table.add(fields[0], place, country);
+          if (place.equals(ViewerPlace.UNKNOWN) && !countryAlone) {
             table.skippedLines.add(i + 1);
           }
           content.append(line).append('\n');
@@ -164,7 +206,7 @@ public final class AddressRanges {
     return fleet.knows(place) ? place : ViewerPlace.UNKNOWN;
   }
 
-  private void add(String range, ViewerPlace place) {
+  private void add(String range, ViewerPlace place, String country) {
     String[] parts = range.split("/", 2);
     InetAddress address = parseAddress(parts[0]);
     int most = parts[0].contains(":") ? 128 : Integer.SIZE;
@@ -177,6 +219,9 @@ public final class AddressRanges {
     Prefix prefix = Prefix.of(address).first(128 - most + Integer.parseInt(parts[1]));
     if (places.put(prefix, place) != null) {
       throw new BadInputException("this range is given twice");
+    }
+    if (!country.isEmpty()) {
+      countries.put(prefix, country);
     }
     longestFirst.add(prefix.bits);
   }

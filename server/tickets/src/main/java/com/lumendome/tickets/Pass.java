@@ -17,14 +17,14 @@ import java.util.Optional;
 
 /**
  * A site's word that a ticket's viewing began in time. It is a JWT that holds the ticket, so that a
- * site's secret cannot make a viewing that no origin sold, and repeats the claims that players
- * read.
+ * site's secret cannot make a viewing that no origin sold, and repeats the claims that the players
+ * of release 0.6.1 read.
  *
  * @param ticket not checked yet
  */
 record Pass(SignedJWT jwt, String ticket) {
-  /** The longest ticket makes one of 2,800. A site takes a request line of 4,096. */
-  static final int MAX_LENGTH = 3_000;
+  /** The longest ticket makes one of 6,300. A site takes a request line of 8,192. */
+  static final int MAX_LENGTH = 6_500;
 
   private static final String TICKET_CLAIM = "ticket";
   private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);

@@ -11,6 +11,8 @@ import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.http.HttpError;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,26 +39,29 @@ public record SaleOrder(NodeAccess access) {
   }
 
   /**
-   * Returns the serial for tickets of this key and show. Call it after {@link #catchUp}. It first
-   * makes sure that the log knows how long they last, so that neither their key nor a revocation of
-   * them is dropped too soon.
+   * Returns the serial for tickets of this key and these shows. Call it after {@link #catchUp}. It
+   * first makes sure that the log knows how long they last, so that neither their key nor a
+   * revocation of them is dropped too soon.
    */
   public long serialFor(
-      String keyId, Digest passSecret, Digest show, Instant now, Instant expires, int lifeS) {
+      String keyId,
+      Digest passSecret,
+      List<Digest> shows,
+      Instant now,
+      Instant expires,
+      int lifeS) {
     long expiryS = expires.getEpochSecond();
     long hours = TicketHorizon.hoursFor(Duration.between(now, expires));
     AccessState state = access.state();
     KeyUse key = state.use(keyId);
     if (key.passSecret().isEmpty()
         || key.lastExpiryS() < expiryS
-        || state.use(show.toString()).lastExpiryS() < expiryS
+        || shows.stream().anyMatch(show -> state.use(show.toString()).lastExpiryS() < expiryS)
         || !state.horizon().covers(hours, expiryS)) {
-      Map<String, KeyUse> uses =
-          Map.of(
-              keyId,
-              new KeyUse(passSecret.toString(), expiryS + lifeS / LIFE_PER_KEY_LEAD),
-              show.toString(),
-              new KeyUse("", expiryS + SHOW_LEAD.toSeconds()));
+      Map<String, KeyUse> uses = new HashMap<>();
+      uses.put(keyId, new KeyUse(passSecret.toString(), expiryS + lifeS / LIFE_PER_KEY_LEAD));
+      shows.forEach(
+          show -> uses.put(show.toString(), new KeyUse("", expiryS + SHOW_LEAD.toSeconds())));
       reach(
           new Sales(uses, hours)
               .proposeTo(access.log())

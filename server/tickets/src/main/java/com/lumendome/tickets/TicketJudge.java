@@ -2,6 +2,7 @@ package com.lumendome.tickets;
 
 import com.lumendome.control.ControlLog;
 import com.lumendome.keys.NewerKeyException;
+import com.lumendome.keys.Terms;
 import com.lumendome.keys.Ticket;
 import com.lumendome.keys.Tickets;
 import com.lumendome.media.BadInputException;
@@ -46,8 +47,8 @@ public record TicketJudge(
   /**
    * A ticket that was let in. It is judged again four times a second, so it keeps what that needs.
    *
-   * @param ticket as it holds for the show that is watched, which may be the twin of the one {@code
-   *     sold}
+   * @param ticket as it holds for the show that is watched, which may be a twin or another camera
+   *     of the one {@code sold}
    * @param signed the ticket as an origin signed it
    * @param passed whether it came in a pass
    * @param toExpiry from when it was checked; below 0 for a pass whose ticket has expired
@@ -59,7 +60,24 @@ public record TicketJudge(
       boolean passed,
       Duration toExpiry,
       List<Digest> revocationKeys,
-      List<String> showIds) {}
+      List<String> showIds) {
+    /** The same ticket for another of its shows, which ends with any of those that are named. */
+    public Admitted watching(Digest camera, Digest encoding) {
+      return new Admitted(
+          sold.watching(encoding),
+          sold,
+          signed,
+          passed,
+          toExpiry,
+          revocationKeys,
+          Stream.of(sold.show(), camera, encoding).map(Digest::toString).distinct().toList());
+    }
+
+    /** From when it was checked. */
+    public Duration toEnd() {
+      return toExpiry.plus(Duration.between(sold.expires(), sold.ends()));
+    }
+  }
 
   /** Does the work of checking a pass, so that the JVM has compiled it before a failover. */
   public static void rehearse(Tickets tickets) {
@@ -82,7 +100,12 @@ public record TicketJudge(
    * The same for a viewer who may prefer the ticket's twin, and gets it unless it is unpublished.
    */
   public Admitted admit(String text, boolean prefersTwin) {
-    Admitted admitted = verify(text, prefersTwin);
+    return admit(text, 0, prefersTwin);
+  }
+
+  /** The same for one of the ticket's cameras. */
+  public Admitted admit(String text, int camera, boolean prefersTwin) {
+    Admitted admitted = choose(verify(text), camera, prefersTwin);
     // First what holds on any clock, so that nobody waits for a ticket that will not work.
     Optional<Denial> objection =
         objection(admitted)
@@ -171,39 +194,46 @@ public record TicketJudge(
     return secret(admitted.ticket).map(key -> Pass.seal(admitted.signed, admitted.sold, key));
   }
 
-  private Admitted verify(String text, boolean prefersTwin) {
+  private Admitted choose(Admitted admitted, int number, boolean prefersTwin) {
+    List<Terms.Camera> cameras = admitted.sold.cameras();
+    if (number < 0 || number >= cameras.size()) {
+      throw new Denial(Kind.TICKET, "the ticket has no camera " + number, admitted.sold);
+    }
+    Terms.Camera camera = cameras.get(number);
+    ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
+    return admitted.watching(
+        camera.show(),
+        camera
+            .twin()
+            .filter(twin -> prefersTwin && !catalogue.listing(twin.toString()).unpublished())
+            .orElse(camera.show()));
+  }
+
+  private Admitted verify(String text) {
     try {
       Optional<Pass> pass = Pass.parse(text);
       String signed = pass.map(Pass::ticket).orElse(text);
       Ticket sold = tickets.verifySignature(signed);
-      Ticket ticket =
-          sold.extras()
-              .twin()
-              .filter(
-                  twin ->
-                      prefersTwin
-                          && !log.part(ShowCatalogue.KIND).listing(twin.toString()).unpublished())
-              .map(sold::withTwin)
-              .orElse(sold);
+
       if (pass.isPresent()) {
         String secret =
-            secret(ticket)
+            secret(sold)
                 .orElseThrow(
                     () -> new Denial(Kind.SITE, "this site cannot check passes yet", sold));
         if (!pass.get().isSealedWith(secret)) {
           throw new BadInputException("the pass's signature is wrong");
         }
-      } else if (tickets.isForPassesOnly(ticket.keyId())) {
+      } else if (tickets.isForPassesOnly(sold.keyId())) {
         throw new Denial(Kind.TICKET, "the ticket's key is retired", sold);
       }
       return new Admitted(
-          ticket,
+          sold,
           sold,
           signed,
           pass.isPresent(),
-          Duration.between(timeOf(ticket.issuer()), ticket.expires()),
+          Duration.between(timeOf(sold.issuer()), sold.expires()),
           RevocationKey.covering(sold),
-          Stream.of(sold, ticket).map(it -> it.show().toString()).distinct().toList());
+          List.of(sold.show().toString()));
     } catch (BadInputException e) {
       throw new Denial(Kind.TICKET, String.valueOf(e.getMessage()));
     } catch (NewerKeyException e) {

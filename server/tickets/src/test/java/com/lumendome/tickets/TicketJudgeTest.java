@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.keys.Keys;
 import com.lumendome.keys.LocalCluster;
+import com.lumendome.keys.Terms;
 import com.lumendome.keys.Ticket;
 import com.lumendome.keys.TicketAlgorithm;
 import com.lumendome.keys.TicketIssuer;
 import com.lumendome.keys.TicketKeys;
 import com.lumendome.keys.Tickets;
 import com.lumendome.media.Digest;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.state.MemoryLog;
 import com.lumendome.state.access.AccessChange;
 import com.lumendome.state.access.AccessChange.HourPassed;
@@ -27,6 +29,8 @@ import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.Showing;
 import com.lumendome.state.catalogue.Showings;
 import com.lumendome.tickets.Denial.Kind;
+import com.nimbusds.jose.crypto.ECDSAVerifier;
+import com.nimbusds.jwt.SignedJWT;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
@@ -471,6 +475,72 @@ class TicketJudgeTest {
 
     assertThat(judge().admit(ticket, true).revocationKeys())
         .containsExactlyInAnyOrderElementsOf(judge().admit(ticket).revocationKeys());
+  }
+
+  private static final Digest DRUMS = new Digest(9, 9, 9, 1);
+  private static final Digest DRUMS_AV1 = new Digest(9, 9, 9, 2);
+
+  private String issueWith(Optional<Instant> ends) {
+    Terms terms =
+        new Terms(
+            "#7 \"é\"",
+            List.of(new Terms.Camera(DRUMS, Optional.of(DRUMS_AV1))),
+            new ShowRange(3, 9),
+            ends,
+            List.of("NO"));
+    String ticket =
+        issue("ann", Ticket.OPEN, new Ticket.Extras("", "", 0, Optional.empty(), terms));
+    assertThat(judge().admit(pass(ticket)).ticket().terms()).isEqualTo(terms);
+    return ticket;
+  }
+
+  @Test
+  void aCameraEndsAloneAndTheFirstEndsThemAll() {
+    String ticket = issueWith(Optional.empty());
+    assertThat(judge().admit(pass(ticket), 1, true).ticket().show()).isEqualTo(DRUMS_AV1);
+    assertThatThrownBy(() -> judge().admit(ticket, 2, false)).hasMessageContaining("no camera 2");
+
+    unpublish(DRUMS_AV1);
+    TicketJudge.Admitted atDrums = judge().admit(ticket, 1, true);
+    assertThat(atDrums.ticket().show()).isEqualTo(DRUMS);
+    assertThat(atDrums.showIds()).containsExactly(SHOW.toString(), DRUMS.toString());
+
+    unpublish(DRUMS);
+    assertThat(judge().objection(atDrums).map(Denial::kind)).contains(Kind.SHOW);
+    assertThat(judge().admit(ticket).ticket().show()).isEqualTo(SHOW);
+  }
+
+  @Test
+  void aRevocationForAnyCameraEndsTheTicket() {
+    String ticket = issueWith(Optional.empty());
+
+    commit(new Revocation(List.of(RevocationKey.of("ann", DRUMS.toString()))));
+
+    assertDenied(ticket, Kind.TICKET, "revoked");
+  }
+
+  @Test
+  void aPassEndsWhenItsTicketSays() {
+    Instant ends = atOrigin.plus(HOUR.multipliedBy(2));
+    String pass = pass(issueWith(Optional.of(ends)));
+
+    atOrigin = ends.minusSeconds(1);
+    assertThat(judge().admit(pass).toEnd()).isEqualTo(Duration.ofSeconds(1));
+    atOrigin = ends;
+    assertDenied(pass, Kind.TICKET, "viewing ended");
+  }
+
+  /** As a site of release 0.6.1 has it. */
+  @Test
+  void aVerifierThatKnowsNoLimitsRefusesATicketWithSome() throws Exception {
+    ECDSAVerifier plain = new ECDSAVerifier(keys.ticketKeys().getKeys().getFirst().toECKey());
+
+    assertThat(SignedJWT.parse(issue("ann", Ticket.OPEN)).verify(plain)).isTrue();
+    assertThat(SignedJWT.parse(issueWith(Optional.empty())).verify(plain)).isFalse();
+  }
+
+  private void unpublish(Digest show) {
+    new CatalogueChange.Unpublish(show.toString(), List.of()).proposeTo(log).join().orThrow();
   }
 
   @Test

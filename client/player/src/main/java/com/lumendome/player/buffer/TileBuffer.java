@@ -4,6 +4,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.coding.BaseGops;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.Tile;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
@@ -32,6 +33,7 @@ public final class TileBuffer {
   private long currentReadyAtUs = Long.MAX_VALUE;
 
   private @Nullable Manifest show;
+  private ShowRange range = ShowRange.WHOLE;
 
   private record Decoding(Tile tile, long readyAtUs) {}
 
@@ -67,8 +69,17 @@ public final class TileBuffer {
     return show != null;
   }
 
+  public void limitTo(ShowRange covered) {
+    range = covered;
+  }
+
+  public ShowRange range() {
+    return range;
+  }
+
+  /** Where the show ends for this viewer. */
   public int segments() {
-    return show == null ? Manifest.MAX_SEGMENTS : show.segments();
+    return show == null ? range.untilS() : Math.min(show.segments(), range.untilS());
   }
 
   /** The first segment of its GOP, as far as the show is known. */

@@ -1,6 +1,7 @@
 package com.lumendome.player.clock;
 
 import com.lumendome.media.Grid;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.PlaybackState;
 import com.lumendome.player.buffer.TileBuffer;
 
@@ -165,6 +166,13 @@ public final class PlayClock {
     }
   }
 
+  /** Before the start: a position outside the buffer's range becomes the beginning of it. */
+  public void enterRange() {
+    if (segment() < buffer.range().fromS() || segment() > buffer.range().untilS()) {
+      moveTo(buffer.range().fromS() * Grid.SEGMENT_US, atUs);
+    }
+  }
+
   public void pause() {
     paused = true;
   }
@@ -177,7 +185,10 @@ public final class PlayClock {
   }
 
   public void seek(long toUs, long startAtUs) {
-    moveTo(toUs, startAtUs);
+    ShowRange range = buffer.range();
+    moveTo(
+        Math.min(Math.max(toUs, range.fromS() * Grid.SEGMENT_US), range.untilS() * Grid.SEGMENT_US),
+        startAtUs);
     seeking = true;
     shownUs = -1;
   }

@@ -120,6 +120,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     if (late) {
       player.joinLate(startAtUs);
     }
+    player.limitTo(TicketText.range(viewing.ticket));
     if (TicketText.namesShowing(viewing.ticket)) {
       Duration untilStart =
           TicketText.untilShowing(viewing.ticket).orElse(Duration.ofSeconds(MAX_S));

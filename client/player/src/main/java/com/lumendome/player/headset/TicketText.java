@@ -3,6 +3,7 @@ package com.lumendome.player.headset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.PlayerException;
 import java.time.Duration;
 import java.time.Instant;
@@ -32,7 +33,19 @@ final class TicketText {
   private static final Pattern SHOWING =
       Pattern.compile(VIEWER.pattern().replace("sub", "showing"));
 
+  private static final Pattern FROM = Pattern.compile(OPENS.pattern().replace("nbf", "from_s"));
+  private static final Pattern UNTIL = Pattern.compile(OPENS.pattern().replace("nbf", "until_s"));
+  private static final Pattern IN_PASS =
+      Pattern.compile("[{,]\\s*\"ticket\"\\s*:\\s*\"([\\w.-]+)\"");
+
   private TicketText() {}
+
+  static ShowRange range(String ticketOrPass) {
+    String ticket = claim(ticketOrPass, IN_PASS).orElse(ticketOrPass);
+    return new ShowRange(
+        claim(ticket, FROM).map(Integer::parseInt).orElse(0),
+        claim(ticket, UNTIL).map(Integer::parseInt).orElse(ShowRange.WHOLE.untilS()));
+  }
 
   static boolean namesShowing(String ticket) {
     return claim(ticket, SHOWING).isPresent();
@@ -50,6 +63,7 @@ final class TicketText {
   static boolean sameViewing(String one, String other) {
     return show(one).equals(show(other))
         && claim(one, VIEWER).equals(claim(other, VIEWER))
+        && range(one).equals(range(other))
         && claim(one, SHOWING).equals(claim(other, SHOWING));
   }
 

@@ -6,6 +6,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.VideoCodec;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.protocol.Ability;
 import java.io.IOException;
@@ -215,6 +216,11 @@ public final class Viewing {
    */
   public Optional<Instant> opensAt() {
     return TicketText.opensAt(ticket);
+  }
+
+  /** The part of the show that the ticket covers. Play begins, seeks and ends within it. */
+  public ShowRange range() {
+    return TicketText.range(ticket);
   }
 
   Set<Ability> abilities() {

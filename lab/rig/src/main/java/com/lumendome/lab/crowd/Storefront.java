@@ -102,7 +102,6 @@ final class Storefront implements AutoCloseable {
               List.copyOf(batch),
               null,
               null,
-              null,
               showing,
               null,
               addresses.isEmpty() ? null : batch.stream().map(addresses::get).toList());

@@ -72,6 +72,34 @@ public final class TicketCommand implements Callable<Integer> {
       description = "The showing of SHOW that they are for.")
   private @Nullable String showing;
 
+  @Option(
+      names = "--camera",
+      paramLabel = "SHOW",
+      description = "A further camera; may be repeated.")
+  private @Nullable List<@Nullable String> cameras;
+
+  @Option(names = "--order", paramLabel = "TEXT", description = "The shop's number for this sale.")
+  private @Nullable String orderNumber;
+
+  @Option(names = "--from-s", description = "The first second that they cover.")
+  private @Nullable Integer fromS;
+
+  @Option(names = "--until-s", description = "The second at which the show ends for them.")
+  private @Nullable Integer untilS;
+
+  @Option(
+      names = "--ends",
+      paramLabel = "TIME",
+      description = "When their viewings stop, such as 2027-03-08T00:00:00+01:00.")
+  private @Nullable OffsetDateTime ends;
+
+  @Option(
+      names = "--countries",
+      split = ",",
+      paramLabel = "CODE",
+      description = "Where they hold, such as NO,SE; by default, everywhere.")
+  private @Nullable List<@Nullable String> countries;
+
   @Mixin private PlaceOptions place;
 
   @Spec private CommandSpec spec;
@@ -89,7 +117,13 @@ public final class TicketCommand implements Callable<Integer> {
             null,
             showing,
             place.location().map(at -> at.point().asList()).orElse(null),
-            place.address().orElse(null));
+            place.address().orElse(null),
+            cameras,
+            orderNumber,
+            fromS,
+            untilS,
+            ends == null ? null : ends.toInstant(),
+            countries);
     try (OperatorClient client = new OperatorClient(cluster, Privilege.TICKETS, TIMEOUT)) {
       TicketOffice.Issued sold = new OriginClient(cluster, client).buy(order);
       List<List<String>> sites = Objects.requireNonNull(sold.sites());

@@ -2,6 +2,7 @@ package com.lumendome.state.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.keys.Terms;
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.Digest;
 import java.text.Normalizer;
@@ -38,8 +39,7 @@ public final class RevocationKey {
         ticket.lookalikesCount()
             ? Stream.of(ticket.viewer(), Normalizer.normalize(ticket.viewer(), Normalizer.Form.NFC))
             : Stream.of(ticket.viewer());
-    List<Digest> shows =
-        Stream.concat(Stream.of(ticket.show()), ticket.extras().twin().stream()).toList();
+    List<Digest> shows = ticket.cameras().stream().flatMap(Terms.Camera::encodings).toList();
     return names
         .flatMap(
             name ->

@@ -4,12 +4,15 @@ import static com.lumendome.transport.MachineLoop.nowUs;
 
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.keys.Ticket;
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.protocol.SiteMessage.Neighbors;
+import com.lumendome.routing.AddressRanges;
 import com.lumendome.routing.ViewerPlace;
 import com.lumendome.state.access.AccessState;
 import com.lumendome.state.catalogue.Showing;
@@ -63,18 +66,27 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   @Override
-  public Holder check(String text, boolean prefersTwin) {
+  public Holder check(Caller caller) {
     access.awaitClocks();
-    return holder(admit(text, prefersTwin, access.awaitInformed(startedUs + START_WAIT_US)));
+    Admitted admitted = admit(caller, access.awaitInformed(startedUs + START_WAIT_US));
+    Ticket sold = admitted.sold();
+    Sale sale =
+        new Sale(
+            Optional.of(sold.show()).filter(_ -> !sold.terms().cameras().isEmpty()),
+            sold.terms().range(),
+            sold.terms().order(),
+            checkCountry(sold, caller.from()));
+    return holder(admitted, sold.cameras().get(caller.camera()).show(), sale);
   }
 
-  private Holder holder(Admitted admitted) {
+  private Holder holder(Admitted admitted, Digest camera, Sale sale) {
+    long checkedUs = nowUs();
     return new Holder(
         admitted.ticket().viewer(),
         admitted.ticket().show(),
         admitted.passed() ? Optional.empty() : Optional.of(admitted.toExpiry()),
         (notices, goodbye) -> {
-          TicketWatch watch = new TicketWatch(admitted, notices, goodbye, nowUs());
+          TicketWatch watch = new TicketWatch(admitted, notices, goodbye, checkedUs);
           watch.tellStart(access.judge(), this::startUs);
           watches.add(watch);
           // A revocation that was confirmed since the ticket's check did not find this connection.
@@ -82,22 +94,26 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
           return () -> watches.remove(watch);
         },
         ViewerPlace.parse(admitted.ticket().extras().near()),
-        withoutTwin(admitted).map(this::holder));
+        sale,
+        admitted.ticket().show().equals(camera)
+            ? Optional.empty()
+            : Optional.of(holder(admitted.watching(camera, camera), camera, sale)));
   }
 
-  private static Optional<Admitted> withoutTwin(Admitted twin) {
-    Ticket sold = twin.sold();
-    return twin.ticket().show().equals(sold.show())
-        ? Optional.empty()
-        : Optional.of(
-            new Admitted(
-                sold,
-                sold,
-                twin.signed(),
-                twin.passed(),
-                twin.toExpiry(),
-                twin.revocationKeys(),
-                List.of(sold.show().toString())));
+  /** An address that the table does not list is in none of a ticket's countries. */
+  private String checkCountry(Ticket ticket, InetAddress from) {
+    AddressRanges table = door.ranges();
+    String country = table.countryOf(from);
+    List<String> allowed = ticket.terms().countries();
+    if (allowed.isEmpty() || allowed.contains(country)) {
+      return country;
+    }
+    throw table.hasCountries()
+        ? new Denial(
+            Denial.Kind.TICKET,
+            "the ticket does not hold in " + (country.isEmpty() ? "the viewer's country" : country),
+            ticket)
+        : new Denial(Denial.Kind.SITE, "this site has no table of countries", ticket);
   }
 
   @Override
@@ -114,10 +130,11 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   /** A site that is not informed can still tell that a ticket is forged, or out of its time. */
-  private Admitted admit(String text, boolean prefersTwin, boolean informed) {
+  private Admitted admit(Caller caller, boolean informed) {
     Optional<Ticket> ticket;
     try {
-      Admitted admitted = access.judge().admit(text, prefersTwin);
+      Admitted admitted =
+          access.judge().admit(caller.ticket(), caller.camera(), caller.prefersTwin());
       if (informed) {
         return admitted;
       }

@@ -178,7 +178,11 @@ class AccessTest {
         await()
             .ignoreExceptions()
             .atMost(WAIT)
-            .until(() -> tickets.check(ticket, false), _ -> true);
+            .until(
+                () ->
+                    tickets.check(
+                        new TicketCheck.Caller(ticket, 0, false, InetAddress.getLoopbackAddress())),
+                _ -> true);
     assertThat(revoke(ANN).inDoubt()).isEmpty();
 
     List<Goodbye> goodbyes = new ArrayList<>();

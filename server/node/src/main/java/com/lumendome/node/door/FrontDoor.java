@@ -99,6 +99,10 @@ public final class FrontDoor {
     showIds = idOfTitle;
   }
 
+  public AddressRanges ranges() {
+    return ranges;
+  }
+
   public FleetGossip gossip() {
     return gossip;
   }

@@ -3,6 +3,7 @@ package com.lumendome.origin.sales;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
+import com.lumendome.keys.Terms;
 import com.lumendome.keys.Ticket;
 import com.lumendome.keys.TicketIssuer;
 import com.lumendome.media.BadInputException;
@@ -26,6 +27,7 @@ import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,7 @@ public final class TicketOffice {
    * @param showing its name. It gives the show and the tickets' opening, and their life runs from
    *     its end
    * @param location see {@link OrderPlaces}, as for {@code address}
+   * @param cameras see {@link OrderTerms}, as for those that follow
    */
   public record Order(
       @Nullable String show,
@@ -63,13 +66,50 @@ public final class TicketOffice {
       @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable Map<String, @Nullable String> after,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String showing,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object location,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object address) {
-    public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
-      this(show, viewers, lifeS, null, null, null, null, null);
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Object address,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<@Nullable String> cameras,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String order,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer fromS,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer untilS,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant ends,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<@Nullable String> countries) {
+    /** With no {@link Terms}. */
+    public Order(
+        @Nullable String show,
+        @Nullable List<@Nullable String> viewers,
+        @Nullable Integer lifeS,
+        @Nullable Instant opens,
+        @Nullable String showing,
+        @Nullable Object location,
+        @Nullable Object address) {
+      this(
+          show, viewers, lifeS, opens, null, showing, location, address, null, null, null, null,
+          null, null);
     }
 
-    public Order part(@Nullable String showId, List<@Nullable String> some) {
-      return new Order(showId, some, lifeS, opens, after, showing, location, address);
+    public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
+      this(show, viewers, lifeS, null, null, null, null);
+    }
+
+    /** For some of its viewers, and for the very shows of an earlier part. */
+    public Order part(@Nullable Issued earlier, List<@Nullable String> some) {
+      return new Order(
+          earlier == null ? show : earlier.show(),
+          some,
+          lifeS,
+          opens,
+          after,
+          showing,
+          location,
+          address,
+          earlier == null || earlier.cameras() == null
+              ? cameras
+              : new ArrayList<>(earlier.cameras()),
+          order,
+          fromS,
+          untilS,
+          ends,
+          countries);
     }
   }
 
@@ -77,8 +117,13 @@ public final class TicketOffice {
    * The show's id, and a ticket for each viewer in the order's order.
    *
    * @param sites for each ticket, the URLs to give its player; an origin of 0.5.0 gives none
+   * @param cameras the ids of the further ones, if there are any
    */
-  public record Issued(String show, List<String> tickets, @Nullable List<List<String>> sites) {}
+  public record Issued(
+      String show,
+      List<String> tickets,
+      @Nullable List<List<String>> sites,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> cameras) {}
 
   private record Sold(String ticket, List<String> sites) {}
 
@@ -214,11 +259,15 @@ public final class TicketOffice {
     if (opens.isAfter(now.plus(LONGEST_ADVANCE))) {
       throw new BadInputException("a ticket opens within " + LONGEST_ADVANCE.toDays() + " days");
     }
-    Instant expires =
+    OrderTerms asked = new OrderTerms(order, shows, access.log(), door.ranges());
+    List<ShowEntry> cameras = asked.cameras(show);
+    Terms terms = asked.terms(cameras, opens.isAfter(now) ? opens : now);
+    Instant lifeEnds =
         showing
             .map(it -> it.start().plusSeconds(show.seconds()))
             .orElse(order.opens() == null ? now : opens)
             .plusSeconds(lifeS);
+    Instant expires = terms.ends().filter(lifeEnds::isAfter).orElse(lifeEnds);
     if (expires.isBefore(now)) {
       throw new BadInputException("those tickets would have expired at " + expires);
     }
@@ -230,7 +279,9 @@ public final class TicketOffice {
       throw new HttpError(503, "no ticket was sold: " + fault.get());
     }
     Digest secret = Objects.requireNonNull(signer.passSecrets().get(keyId));
-    long serial = sale.serialFor(keyId, secret, showId, now, expires, lifeS);
+    List<Digest> ids = cameras.stream().map(it -> Digest.parse(it.id())).toList();
+    long showSerial = cameras.stream().mapToLong(ShowEntry::serial).max().orElseThrow();
+    long serial = sale.serialFor(keyId, secret, ids, now, expires, lifeS);
     String cluster = access.log().clusterId();
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
@@ -240,7 +291,7 @@ public final class TicketOffice {
             names.size(),
             i -> {
               Ticket.Extras extras =
-                  new Ticket.Extras(places.get(i).text(), showingName, startMs, twin);
+                  new Ticket.Extras(places.get(i).text(), showingName, startMs, twin, terms);
               Ticket ticket =
                   new Ticket(
                       names.get(i),
@@ -250,7 +301,7 @@ public final class TicketOffice {
                       opens,
                       expires,
                       serial,
-                      show.serial(),
+                      showSerial,
                       false,
                       cluster,
                       null,
@@ -266,6 +317,7 @@ public final class TicketOffice {
         new Issued(
             show.id(),
             sold.stream().map(Sold::ticket).toList(),
-            sold.stream().map(Sold::sites).toList()));
+            sold.stream().map(Sold::sites).toList(),
+            ids.size() == 1 ? null : ids.stream().skip(1).map(Digest::toString).toList()));
   }
 }

@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.SiteLog.Granted;
 import com.lumendome.edge.site.link.PeerShare;
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -83,6 +84,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   public final List<byte[]> toNeighbors = new ArrayList<>();
   Set<Ability> abilities = Set.of();
   boolean startsPaused;
+  Sale sale = Sale.PLAIN;
   long startsInUs = 2_000_000;
 
   /** What the cache makes of each piece that it gives. */
@@ -210,6 +212,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     @Override
     public Optional<Digest> sold() {
       return sold;
+    }
+
+    @Override
+    public Sale sale() {
+      return sale;
     }
 
     @Override

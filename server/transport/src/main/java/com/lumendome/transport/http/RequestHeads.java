@@ -12,7 +12,7 @@ public final class RequestHeads {
   /** The most that one takes on the heap, with the decoder's own buffer. */
   public static final int HEAP_BYTES = 40 << 10;
 
-  private static final int LINE_BYTES = 4_096;
+  private static final int LINE_BYTES = 8_192;
   private static final int HEADER_BYTES = 8_192;
 
   /** Each takes about 130 bytes of heap, however short it is. */

@@ -42,6 +42,7 @@ public final class ViewingTap {
 
   private Digest show;
   private @Nullable Digest twinOf;
+  private @Nullable Digest firstCamera;
 
   private LongSupplier written = () -> 0;
   private long recordedBytes;
@@ -127,6 +128,11 @@ public final class ViewingTap {
   /** Call before any message, if its show is not the one in its ticket. */
   public void playsTwinOf(Digest sold) {
     twinOf = sold;
+  }
+
+  /** Call before any message, if its ticket has several cameras. They all make one viewing. */
+  public void recordUnder(Digest first) {
+    firstCamera = first;
   }
 
   public void fellBackTo(Digest sold) {
@@ -273,6 +279,8 @@ public final class ViewingTap {
   }
 
   private Viewings.Key key(@Nullable Long number) {
-    return new Viewings.Key(viewer, show, twinOf, number);
+    return firstCamera == null
+        ? new Viewings.Key(viewer, show, twinOf, number)
+        : new Viewings.Key(viewer, firstCamera, null, number);
   }
 }

@@ -14,6 +14,7 @@ import com.lumendome.edge.server.write.Bursts;
 import com.lumendome.edge.server.write.SocketLink;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
@@ -117,8 +118,11 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     Holder holder;
     Hello hello;
     try {
-      String ticket = parameter(target, "ticket");
-      holder = port.tickets.check(ticket, abilities(target).contains(Ability.AV1));
+      holder = port.tickets.check(caller(channel, target));
+      if (!holder.sale().range().isWhole() && !abilities(target).contains(Ability.RANGE)) {
+        throw new BadInputException(
+            "this ticket is for a part of the show, and needs a player of version 0.7 or later");
+      }
     } catch (Denial denial) {
       if (denial.kind() == Denial.Kind.SITE) {
         List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
@@ -150,9 +154,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       return;
     }
     if (hello.can(Ability.ROUTE)) {
-      InetAddress from = ((InetSocketAddress) channel.remoteAddress()).getAddress();
+
       port.tickets
-          .direct(holder, from)
+          .direct(holder, addressOf(channel))
           .ifPresentOrElse(to -> endWith(to, channel, link), link::end);
       return;
     }
@@ -173,6 +177,23 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .addListener(_ -> enter(channel, link, holder, hello)));
   }
 
+  private static TicketCheck.Caller caller(Channel channel, QueryStringDecoder target) {
+    String ticket = parameter(target, "ticket");
+    String camera = target.parameters().containsKey("camera") ? parameter(target, "camera") : "0";
+    if (!camera.matches("[0-9]{1,2}")) {
+      throw new BadInputException("a camera is named by its number, from 0");
+    }
+    return new TicketCheck.Caller(
+        ticket,
+        Integer.parseInt(camera),
+        abilities(target).contains(Ability.AV1),
+        addressOf(channel));
+  }
+
+  private static InetAddress addressOf(Channel channel) {
+    return ((InetSocketAddress) channel.remoteAddress()).getAddress();
+  }
+
   private static void endWith(SiteMessage message, Channel channel, SocketLink link) {
     List<SiteMessage> last = List.of(message);
     channel.write(Bursts.encode(last, Bursts.bound(last), channel.alloc()));
@@ -180,7 +201,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void refuse(SocketLink link, Holder holder, Cut cut, Goodbye goodbye) {
-    port.lobby.refused(holder.viewer(), holder.fallback().orElse(holder).show(), goodbye);
+    Digest sold = holder.sale().firstCamera().orElse(holder.fallback().orElse(holder).show());
+    port.lobby.refused(holder.viewer(), sold, goodbye);
     link.cut(cut, goodbye);
   }
 
@@ -195,6 +217,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                       () ->
                           Optional.ofNullable(channel.pipeline().get(ViewerHandler.class))
                               .ifPresent(open -> open.fallBackTo(sold))));
+      link.holdsTo(holder.sale());
       SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
       ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher(), hello);
       channel

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.port;
 
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
@@ -25,6 +26,7 @@ public interface TicketCheck {
       Optional<Duration> toBegin,
       Watcher watcher,
       ViewerPlace place,
+      Sale sale,
       Optional<Holder> fallback) {
     public Holder(
         String viewer,
@@ -32,7 +34,7 @@ public interface TicketCheck {
         Optional<Duration> toBegin,
         Watcher watcher,
         ViewerPlace place) {
-      this(viewer, show, toBegin, watcher, place, Optional.empty());
+      this(viewer, show, toBegin, watcher, place, Sale.PLAIN, Optional.empty());
     }
   }
 
@@ -47,11 +49,14 @@ public interface TicketCheck {
   }
 
   /**
-   * Throws {@link com.lumendome.tickets.Denial}.
+   * What a caller has shown, and asks for.
    *
-   * @param prefersTwin whether the viewer would rather have the ticket's show in AV1
+   * @param prefersTwin whether it would rather have that camera in AV1
    */
-  Holder check(String ticket, boolean prefersTwin);
+  record Caller(String ticket, int camera, boolean prefersTwin, InetAddress from) {}
+
+  /** Throws {@link com.lumendome.tickets.Denial}. */
+  Holder check(Caller caller);
 
   /** Where the holder should play, if this site can say. */
   default Optional<SiteMessage.Directions> direct(Holder holder, InetAddress from) {

@@ -1,6 +1,5 @@
 package com.lumendome.edge.server.port;
 
-import com.lumendome.keys.Ticket;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
@@ -40,7 +39,7 @@ public final class TicketWatch {
     hasPass = admitted.passed();
     long lifeUs = TimeUnit.MICROSECONDS.convert(admitted.toExpiry());
     passAtUs = nowUs + Math.min(PASS_DELAY_US, lifeUs / 4);
-    endAtUs = nowUs + lifeUs + TimeUnit.MICROSECONDS.convert(Ticket.VIEWING);
+    endAtUs = nowUs + TimeUnit.MICROSECONDS.convert(admitted.toEnd());
   }
 
   static Goodbye goodbye(Denial denial) {

@@ -99,9 +99,10 @@ final class Rehearsal {
 
   private record OpenDoor(Digest show, Runnable ticketCheck) implements TicketCheck {
     @Override
-    public Holder check(String ticket, boolean prefersTwin) {
+    public Holder check(Caller caller) {
       ticketCheck.run();
-      return new Holder(ticket, show, Optional.empty(), (_, _) -> () -> {}, ViewerPlace.UNKNOWN);
+      return new Holder(
+          caller.ticket(), show, Optional.empty(), (_, _) -> () -> {}, ViewerPlace.UNKNOWN);
     }
   }
 

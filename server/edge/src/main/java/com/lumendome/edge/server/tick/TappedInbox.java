@@ -23,6 +23,7 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
     ViewingTap tap = viewings.tap(viewer, show, hello);
     link.sold().ifPresent(tap::playsTwinOf);
+    link.sale().firstCamera().ifPresent(tap::recordUnder);
     return new Tapped(site.enter(link, viewer, show, hello), tap);
   }
 

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -51,6 +52,7 @@ public final class SocketLink implements ViewerLink {
   private long messageBytes; // the event loop only
   private volatile Supplier<Optional<Digest>> fallback = Optional::empty;
   private volatile Optional<Digest> sold = Optional.empty();
+  private volatile Sale sale = Sale.PLAIN;
   private Consumer<Goodbye> goodbyes = _ -> {}; // the event loop only
 
   private boolean reports; // the event loop only
@@ -122,6 +124,16 @@ public final class SocketLink implements ViewerLink {
   @Override
   public void close() {
     outbox.add(channel.eventLoop(), this::end);
+  }
+
+  /** Call it before the site gets the link. */
+  public void holdsTo(Sale given) {
+    sale = given;
+  }
+
+  @Override
+  public Sale sale() {
+    return sale;
   }
 
   /** Call it before the site gets the link. {@code taken} runs on the event loop. */

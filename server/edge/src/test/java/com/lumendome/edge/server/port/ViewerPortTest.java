@@ -530,7 +530,8 @@ class ViewerPortTest {
 
   private final class Office implements TicketCheck {
     @Override
-    public Holder check(String ticket, boolean prefersTwin) {
+    public Holder check(Caller caller) {
+      String ticket = caller.ticket();
       if (ticket.equals("forged")) {
         throw new Denial(Denial.Kind.TICKET, "the signature is wrong");
       }

@@ -44,9 +44,13 @@ public interface ViewerLink {
     return Optional.empty();
   }
 
-  /** The show that the ticket was sold for, if the viewer was given its twin. */
+  /** The show that the ticket names for this camera, if the viewer was given its twin. */
   default Optional<Digest> sold() {
     return Optional.empty();
+  }
+
+  default Sale sale() {
+    return Sale.PLAIN;
   }
 
   /** Closes after what has been sent, or soon if that does not drain. */

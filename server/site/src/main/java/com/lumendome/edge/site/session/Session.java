@@ -14,6 +14,7 @@ import com.lumendome.edge.steering.UsableRate;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
@@ -496,6 +497,11 @@ public final class Session {
    */
   public Digest tracedShow() {
     return link.sold().orElse(show);
+  }
+
+  /** What its ticket covers. */
+  ShowRange range() {
+    return link.sale().range();
   }
 
   /** Call when its connection has just opened. */
