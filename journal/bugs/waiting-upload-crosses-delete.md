@@ -14,6 +14,6 @@
 
 A viewer's delete was never affected, since a ban is for good and every store checks it.
 
-**Limit.** A client that uploads before it has heard anything from the site can still cross a delete, if the edge is paused between its answer to the upgrade and its first read. Our players wait, and the protocol now says to.
+That left a client which uploads before it has heard anything, at an edge that is paused between its answer to the upgrade and its first read. The protocol at first told clients to wait, which weakened the promise to older ones. Now the ticket is judged and the fence made before the upgrade is answered.
 
-**Tests.** The three of `IntakeTest`, each of which failed before.
+**Tests.** The three of `IntakeTest`, each of which failed before, and `ViewerPortTest.theFenceOfUploadsStandsBeforeTheViewerCanSendOne`.

@@ -8,7 +8,7 @@ package com.lumendome.traces;
  * <p>So a connection keeps the generation in which it opened. It moves to a later one only once its
  * player has reported bytes that were sent after the site knew of that. A connection keeps its
  * order, so whatever comes then was sent after the delete. The fence must therefore be made before
- * the connection is read, and see its uploads and reports in the order in which they came.
+ * the player can send anything, and see its uploads and reports in the order in which they came.
  */
 public final class UploadFence {
 

@@ -210,14 +210,14 @@ public final class Site implements PeerMachine {
     return new Shard(shared, base, new Dispatch(siteLists, traces, paces));
   }
 
-  /** For a connection from which nothing has been read yet. Any thread may ask. */
-  public UploadFence fenceFor(ViewerLink link, String viewer, Digest show) {
-    return new UploadFence(relay.generation(link.sold().orElse(show), viewer));
+  /** For a connection that can have sent nothing yet. Any thread may ask. */
+  public UploadFence fenceFor(String viewer, Digest show) {
+    return new UploadFence(relay.generation(show, viewer));
   }
 
   /** Takes a connection whose ticket is valid. If it is refused, the session has already ended. */
   public Session open(ViewerLink link, String viewer, Digest show, Hello hello, long nowUs) {
-    return open(link, viewer, show, hello, fenceFor(link, viewer, show), nowUs);
+    return open(link, viewer, show, hello, fenceFor(viewer, link.sold().orElse(show)), nowUs);
   }
 
   /** The same, for a connection that has been read while it waited for the site's thread. */

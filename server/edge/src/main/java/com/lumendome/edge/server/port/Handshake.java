@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.port;
 
+import com.lumendome.traces.UploadFence;
+import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
@@ -90,11 +92,12 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     } else if (!target.rawPath().equals(ViewerCodec.PATH)) {
       answer(channel, NOT_FOUND, "this port serves a WebSocket at " + ViewerCodec.PATH);
     } else {
+      Consumer<SocketLink> sequel = judge(channel, target);
       try {
         new WebSocketServerHandshaker13(ViewerCodec.PATH, null, FRAMES)
             .handshake(channel, request)
             .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-            .addListener(_ -> channel.eventLoop().execute(() -> check(channel, target)));
+            .addListener(_ -> channel.eventLoop().execute(() -> follow(channel, sequel)));
         // The first bid waits in the socket until the handler that takes it is in place.
         channel.config().setAutoRead(false);
       } catch (WebSocketHandshakeException e) {
@@ -108,41 +111,56 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     context.close();
   }
 
-  /** A browser cannot read a refused upgrade, so from here on a refusal is a goodbye. */
-  private void check(Channel channel, QueryStringDecoder target) {
-    if (!channel.isActive()) {
-      return;
-    }
-    SocketLink link =
-        new SocketLink(channel, port.lobby.outbox(), port.limits.queuedBytes(), port.meters);
-    Holder holder;
-    Hello hello;
+  /**
+   * Comes before the upgrade is answered, since a client may upload from then on, and its fence must
+   * be older than all that it sends. A browser cannot read a refused upgrade, so a refusal is a
+   * goodbye that follows it.
+   */
+  private Consumer<SocketLink> judge(Channel channel, QueryStringDecoder target) {
     try {
-      holder = port.tickets.check(caller(channel, target));
+      Holder holder = port.tickets.check(caller(channel, target));
       if (!holder.sale().range().isWhole() && !abilities(target).contains(Ability.RANGE)) {
         throw new BadInputException(
             "this ticket is for a part of the show, and needs a player of version 0.7 or later");
       }
+      UploadFence fence =
+          port.lobby.fenceFor(holder.viewer(), holder.fallback().orElse(holder).show());
+      return link -> admit(channel, link, target, holder, fence);
     } catch (Denial denial) {
-      if (denial.kind() == Denial.Kind.SITE) {
-        List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
-        channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
-      }
-      Goodbye goodbye = TicketWatch.goodbye(denial);
-      if (denial.kind() == Denial.Kind.EARLY
-          && !Collections.disjoint(abilities(target), Set.of(Ability.STANDBY, Ability.SHOWING))) {
-        // A player that counts down asks now and then whether its ticket still holds. Nothing is
-        // refused, so nothing is counted.
-        endWith(goodbye, channel, link);
-        return;
-      }
-      denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
-      link.cut(Cut.BAD_TICKET, goodbye);
-      return;
+      return link -> deny(channel, link, target, denial);
     } catch (BadInputException e) {
-      link.cut(Cut.BAD_TICKET, Goodbye.of(Reason.BAD_TICKET, String.valueOf(e.getMessage())));
+      return link ->
+          link.cut(Cut.BAD_TICKET, Goodbye.of(Reason.BAD_TICKET, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void follow(Channel channel, Consumer<SocketLink> sequel) {
+    if (channel.isActive()) {
+      sequel.accept(
+          new SocketLink(channel, port.lobby.outbox(), port.limits.queuedBytes(), port.meters));
+    }
+  }
+
+  private void deny(Channel channel, SocketLink link, QueryStringDecoder target, Denial denial) {
+    if (denial.kind() == Denial.Kind.SITE) {
+      List<SiteMessage> others = List.of(new SiteMessage.Neighbors(port.tickets.neighbors()));
+      channel.write(Bursts.encode(others, Bursts.bound(others), channel.alloc()));
+    }
+    Goodbye goodbye = TicketWatch.goodbye(denial);
+    if (denial.kind() == Denial.Kind.EARLY
+        && !Collections.disjoint(abilities(target), Set.of(Ability.STANDBY, Ability.SHOWING))) {
+      // A player that counts down asks now and then whether its ticket still holds. Nothing is
+      // refused, so nothing is counted.
+      endWith(goodbye, channel, link);
       return;
     }
+    denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
+    link.cut(Cut.BAD_TICKET, goodbye);
+  }
+
+  private void admit(
+      Channel channel, SocketLink link, QueryStringDecoder target, Holder holder, UploadFence fence) {
+    Hello hello;
     try {
       hello = ViewerCodec.decodeHello(parameter(target, "hello")).with(abilities(target));
     } catch (BadInputException e) {
@@ -174,7 +192,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .get(Shards.indexOf(holder.viewer(), port.serving.size()))
                     .register(channel)
                     .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-                    .addListener(_ -> enter(channel, link, holder, hello)));
+                    .addListener(_ -> enter(channel, link, holder, hello, fence)));
   }
 
   private static TicketCheck.Caller caller(Channel channel, QueryStringDecoder target) {
@@ -206,7 +224,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     link.cut(cut, goodbye);
   }
 
-  private void enter(Channel channel, SocketLink link, Holder holder, Hello hello) {
+  private void enter(Channel channel, SocketLink link, Holder holder, Hello hello, UploadFence fence) {
     if (channel.isActive()) {
       holder
           .fallback()
@@ -218,7 +236,7 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                           Optional.ofNullable(channel.pipeline().get(ViewerHandler.class))
                               .ifPresent(open -> open.fallBackTo(sold))));
       link.holdsTo(holder.sale());
-      SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello);
+      SiteInbox.Visit visit = port.lobby.enter(link, holder.viewer(), holder.show(), hello, fence);
       ViewerHandler handler = new ViewerHandler(channel, link, visit, holder.watcher(), hello);
       channel
           .pipeline()

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.port;
 
+import com.lumendome.traces.UploadFence;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.media.Digest;
@@ -15,7 +16,10 @@ public interface SiteInbox {
   /** What the site's links write to. */
   WriteDispatcher outbox();
 
-  Visit enter(ViewerLink link, String viewer, Digest show, Hello hello);
+  /** For a connection that can have sent nothing yet, and whose traces are of this show. */
+  UploadFence fenceFor(String viewer, Digest show);
+
+  Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence);
 
   /** A caller with a valid ticket has waited this long for the port to begin its handshake. */
   default void waited(long queuedUs) {}

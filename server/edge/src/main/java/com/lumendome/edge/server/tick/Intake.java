@@ -133,9 +133,13 @@ final class Intake implements SiteInbox {
   }
 
   @Override
-  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
+  public UploadFence fenceFor(String viewer, Digest show) {
+return site.fenceFor(viewer, show);
+  }
+
+  @Override
+  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
     QueuedVisit visit = new QueuedVisit(Shards.indexOf(viewer, bidders.size()));
-    UploadFence fence = site.fenceFor(link, viewer, show);
     post(() -> visit.session = site.open(link, viewer, show, hello, fence, nowUs()));
     return visit;
   }

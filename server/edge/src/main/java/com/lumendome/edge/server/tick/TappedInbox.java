@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.tick;
 
+import com.lumendome.traces.UploadFence;
 import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -20,11 +21,16 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
   }
 
   @Override
-  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
+  public UploadFence fenceFor(String viewer, Digest show) {
+return site.fenceFor(viewer, show);
+  }
+
+  @Override
+  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
     ViewingTap tap = viewings.tap(viewer, show, hello);
     link.sold().ifPresent(tap::playsTwinOf);
     link.sale().firstCamera().ifPresent(tap::recordUnder);
-    return new Tapped(site.enter(link, viewer, show, hello), tap);
+    return new Tapped(site.enter(link, viewer, show, hello, fence), tap);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.port;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import com.lumendome.traces.UploadFence;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -85,6 +87,8 @@ class ViewerPortTest {
   private final BlockingQueue<Consumer<Goodbye>> enders = new LinkedBlockingQueue<>();
   private final CompletableFuture<Void> slowCheckStarted = new CompletableFuture<>();
   private final CompletableFuture<Void> slowCheckEnds = new CompletableFuture<>();
+  private final CompletableFuture<Integer> answeredBeforeFence = new CompletableFuture<>();
+  private volatile Supplier<Integer> unread = () -> 0;
   private ViewerPort port;
 
   @BeforeEach
@@ -139,6 +143,20 @@ class ViewerPortTest {
     assertServed(viewer, guest);
 
     assertThat(meters.answers.summary().max()).isGreaterThan(99);
+  }
+
+  @Test
+  void theFenceOfUploadsStandsBeforeTheViewerCanSendOne() throws Exception {
+    try (Socket viewer = socket()) {
+      unread = () -> assertDoesNotThrow(() -> viewer.getInputStream().available());
+      String upgrade =
+          ("GET " + ViewerCodec.target("good", HELLO) + " HTTP/1.1\r\n")
+              + "Connection: Upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: k\r\n\r\n";
+      viewer.getOutputStream().write(upgrade.getBytes(US_ASCII));
+
+      assertThat(answeredBeforeFence.get(20, SECONDS)).isZero();
+      assertThat(new String(viewer.getInputStream().readNBytes(12), US_ASCII)).endsWith("101");
+    }
   }
 
   @Test
@@ -323,7 +341,7 @@ class ViewerPortTest {
     TestViewer viewer = connect("good");
     Guest guest = take(guests);
 
-    connect("slow");
+    Thread.startVirtualThread(() -> connect("slow"));
     slowCheckStarted.get(20, SECONDS);
 
     assertServed(viewer, guest);
@@ -331,7 +349,7 @@ class ViewerPortTest {
 
   @Test
   void noHandshakeIsBegunForAViewerThatGaveUpWhileItQueued() throws Exception {
-    connect("slow");
+    Thread.startVirtualThread(() -> connect("slow"));
     slowCheckStarted.get(20, SECONDS);
     socket().close();
     slowCheckEnds.complete(null);
@@ -520,8 +538,14 @@ class ViewerPortTest {
       return outbox;
     }
 
-    @Override
-    public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello) {
+  @Override
+  public UploadFence fenceFor(String viewer, Digest show) {
+answeredBeforeFence.complete(unread.get());
+return new UploadFence(0);
+  }
+
+  @Override
+  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
       Guest guest = new Guest(link);
       guests.add(guest);
       return guest;

@@ -121,7 +121,7 @@ class IntakeTest {
 
   private Visit enter(String viewer) {
     Hello hello = new Hello(1, 1, Hello.Need.NEWCOMER, 10, PLAYHEAD, new LinkReport(0, 0, 0));
-    return intake.enter(new Unread(), viewer, SHOW, hello);
+    return intake.enter(new Unread(), viewer, SHOW, hello, intake.fenceFor(viewer, SHOW));
   }
 
   private static void upload(Visit from, int mark) {
