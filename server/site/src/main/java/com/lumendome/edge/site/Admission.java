@@ -40,6 +40,9 @@ final class Admission {
   /** So many viewers do not run short at once for their own links. */
   private static final double MANY_UNSERVED = 0.25;
 
+  /** Long enough for the siblings to have told of their own last step. */
+  private static final long SETTLE_EVERY_US = 250_000;
+
   private final Occupancy held;
   private final NeighborWatch watch;
   private final SiblingLoads siblings;
@@ -50,6 +53,11 @@ final class Admission {
 
   /** It is cut off, so its viewers leave for a sibling that cannot tell it so. */
   private boolean parted;
+
+  /** It has had viewers without ever having heard what a sibling holds, which may be alive. */
+  private boolean unsettled;
+
+  private long settleAtUs = Long.MIN_VALUE;
 
   /** In message bytes a second. It is infinite while the network has not lately been full. */
   private double measuredRate = Double.POSITIVE_INFINITY;
@@ -85,6 +93,21 @@ final class Admission {
     parted = siblings.mayBeCutOff(registrarsAnswer);
     measuredRate = carriedBytesPerSecond;
     held.review(siblings.freePlaces(), nowUs);
+    unsettled |= parted && siblings.anyWasNeverHeard() && held.viewers() > 0;
+    if (unsettled && !parted && nowUs >= settleAtUs) {
+      settle(nowUs);
+    }
+  }
+
+  /**
+   * Gives back what the site could not carry after losing a machine. Siblings may be doing the
+   * same, so each step gives back only this machine's part of that.
+   */
+  private void settle(long nowUs) {
+    double excess = held.baseRate + siblings.baseRate() - limits.carriedByTheRest();
+    unsettled = excess > 0 && held.viewers() > 0;
+    settleAtUs = nowUs + SETTLE_EVERY_US;
+    held.shed(held.baseRate - excess / siblings.machinesInTouch());
   }
 
   boolean isParted() {

@@ -10,6 +10,7 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** How many viewers a machine holds on each {@link Ground}, and what their base layers take. */
 final class Occupancy {
@@ -112,15 +113,27 @@ final class Occupancy {
 
   /** Dismisses unconfirmed viewers, the newest first, while base layers take more than this. */
   void makeRoom(double mostBaseRate) {
-    if (baseRate <= mostBaseRate || unconfirmed == 0) {
+    if (unconfirmed > 0) {
+      dismiss(Ground.UNCONFIRMED::equals, mostBaseRate, "a failover needs this viewer's place");
+    }
+  }
+
+  /** The same for viewers on any ground. They try other sites, and then wait in line. */
+  void shed(double mostBaseRate) {
+    dismiss(_ -> true, mostBaseRate, "the site's other machines had given this place away");
+  }
+
+  private void dismiss(Predicate<Ground> whom, double mostBaseRate, String cause) {
+    if (baseRate <= mostBaseRate) {
       return;
     }
     for (Session session : roster.sessions().reversed()) {
-      if (baseRate > mostBaseRate && session.place().ground == Ground.UNCONFIRMED) {
+      Ground ground = session.place().ground;
+      if (baseRate > mostBaseRate && whom.test(ground)) {
         counted--;
-        unconfirmed--;
+        unconfirmed -= ground == Ground.UNCONFIRMED ? 1 : 0;
         baseRate -= session.place().baseBytesPerSecond;
-        roster.dismiss(session, Goodbye.of(Reason.FULL, "a failover needs this viewer's place"));
+        roster.dismiss(session, Goodbye.of(Reason.FULL, cause));
       }
     }
   }

@@ -48,7 +48,14 @@ public record Thresholds(int places, int reserve, double baseRate, int machines)
     return machines == 1 ? baseRate : Math.min(baseRate, (Math.max(1, viewers) + ROUNDING) * each);
   }
 
-  /** The same beside a silent sibling that had this much, and may have been far from full. */
+  /** The base layers of the whole site that fit once it has lost a machine. */
+  double carriedByTheRest() {
+    return baseRate * Math.max(1, machines - 1);
+  }
+
+  /**
+   * What it may take beside a silent sibling that had this much, and may have been far from full.
+   */
   double rateBeside(double silentRate, double each) {
     double whole = Math.min(baseRate, (Math.floor(baseRate / each) + ROUNDING) * each);
     double survivable = survivableRate(each);

@@ -8,7 +8,6 @@ import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.Bitrates;
 import com.lumendome.protocol.Hello.Need;
-import com.lumendome.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PartedMachinesTest {
   private static final MachineShare HALF = new MachineShare(SiteRig.WIRE_BYTES_PER_SECOND, 10, 2);
 
-  private final SiteRig survivor = beside("s2", new SiteRig(new Auction()));
+  private SiteRig survivor = beside("s2", new SiteRig(new Auction()));
   private SiteRig other = beside("s1", survivor.start("s2", new Auction()));
   private boolean survivorRuns = true;
   private boolean otherRuns = true;
@@ -92,7 +91,6 @@ class PartedMachinesTest {
     assertThat(admitted(other, "new", 20, NEWCOMER)).isEqualTo(10);
   }
 
-  @KnownBug(journal = "parted-restart-doubles-audience", failsWith = "past what survives")
   @Test
   void whatItTookWhileCutOffLeavesOnceItIsHeard() {
     restartUnhearing();
@@ -112,6 +110,30 @@ class PartedMachinesTest {
     assertThat(taken.stream().filter(it -> !it.closed).count())
         .as("viewers past what survives")
         .isLessThanOrEqualTo(most);
+    assertThat(survivor.site.viewers()).isEqualTo(20);
+    assertThat(other.site.viewers()).isEqualTo(2 * most - 20);
+    assertThat(taken.subList(0, 2 * most - 20)).noneMatch(it -> it.closed);
+  }
+
+  @Test
+  void whatItTookBesideADeadSiblingStaysWhenThatReturnsEmpty() {
+    survivorRuns = false;
+    restartUnhearing();
+    other.registrarUp = false;
+    run(1_000);
+    long taken = admitted(other, "late", 100, Need.LAST_RESORT);
+    run(1_000);
+
+    other.registrarUp = true;
+    run(2_000);
+    survivor = beside("s2", other.start("s1", new Auction()));
+    survivorRuns = true;
+    otherHears = true;
+    survivorHears = true;
+    run(3_000);
+
+    assertThat(taken).isGreaterThan(Thresholds.of(HALF).mostViewers(Bitrates.FULL_SIZE, false));
+    assertThat(other.site.viewers()).isEqualTo(taken);
   }
 
   private void restartUnhearing() {

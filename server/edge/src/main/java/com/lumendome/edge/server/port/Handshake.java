@@ -1,7 +1,5 @@
 package com.lumendome.edge.server.port;
 
-import com.lumendome.traces.UploadFence;
-import java.util.function.Consumer;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
@@ -24,6 +22,7 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.tickets.Denial;
+import com.lumendome.traces.UploadFence;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -46,6 +45,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Takes a connection from its upgrade request to the site. TLS and the ticket's signature are paid
@@ -112,9 +112,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   /**
-   * Comes before the upgrade is answered, since a client may upload from then on, and its fence must
-   * be older than all that it sends. A browser cannot read a refused upgrade, so a refusal is a
-   * goodbye that follows it.
+   * Comes before the upgrade is answered, since a client may upload from then on, and its fence
+   * must be older than all that it sends. A browser cannot read a refused upgrade, so a refusal is
+   * a goodbye that follows it.
    */
   private Consumer<SocketLink> judge(Channel channel, QueryStringDecoder target) {
     try {
@@ -159,7 +159,11 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private void admit(
-      Channel channel, SocketLink link, QueryStringDecoder target, Holder holder, UploadFence fence) {
+      Channel channel,
+      SocketLink link,
+      QueryStringDecoder target,
+      Holder holder,
+      UploadFence fence) {
     Hello hello;
     try {
       hello = ViewerCodec.decodeHello(parameter(target, "hello")).with(abilities(target));
@@ -224,7 +228,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     link.cut(cut, goodbye);
   }
 
-  private void enter(Channel channel, SocketLink link, Holder holder, Hello hello, UploadFence fence) {
+  private void enter(
+      Channel channel, SocketLink link, Holder holder, Hello hello, UploadFence fence) {
     if (channel.isActive()) {
       holder
           .fallback()

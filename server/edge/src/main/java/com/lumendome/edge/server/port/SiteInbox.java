@@ -1,12 +1,12 @@
 package com.lumendome.edge.server.port;
 
-import com.lumendome.traces.UploadFence;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.traces.UploadFence;
 import java.util.function.LongSupplier;
 
 /**

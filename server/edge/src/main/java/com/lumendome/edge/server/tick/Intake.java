@@ -134,7 +134,7 @@ final class Intake implements SiteInbox {
 
   @Override
   public UploadFence fenceFor(String viewer, Digest show) {
-return site.fenceFor(viewer, show);
+    return site.fenceFor(viewer, show);
   }
 
   @Override

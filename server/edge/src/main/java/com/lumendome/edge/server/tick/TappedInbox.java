@@ -1,6 +1,5 @@
 package com.lumendome.edge.server.tick;
 
-import com.lumendome.traces.UploadFence;
 import com.lumendome.edge.server.port.SiteInbox;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -11,6 +10,7 @@ import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.ViewerMessage;
+import com.lumendome.traces.UploadFence;
 import java.util.function.LongSupplier;
 
 /** Lets the {@link Viewings} listen to each connection, once the site has had the message. */
@@ -22,7 +22,7 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
 
   @Override
   public UploadFence fenceFor(String viewer, Digest show) {
-return site.fenceFor(viewer, show);
+    return site.fenceFor(viewer, show);
   }
 
   @Override

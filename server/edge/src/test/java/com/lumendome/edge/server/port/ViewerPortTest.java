@@ -1,11 +1,10 @@
 package com.lumendome.edge.server.port;
 
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import com.lumendome.traces.UploadFence;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.write.WriteDispatcher;
@@ -30,6 +29,7 @@ import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.routing.ViewerPlace;
 import com.lumendome.tickets.Denial;
+import com.lumendome.traces.UploadFence;
 import com.lumendome.transport.http.RequestHeads;
 import com.lumendome.transport.peers.PortBounds;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -538,14 +538,15 @@ class ViewerPortTest {
       return outbox;
     }
 
-  @Override
-  public UploadFence fenceFor(String viewer, Digest show) {
-answeredBeforeFence.complete(unread.get());
-return new UploadFence(0);
-  }
+    @Override
+    public UploadFence fenceFor(String viewer, Digest show) {
+      answeredBeforeFence.complete(unread.get());
+      return new UploadFence(0);
+    }
 
-  @Override
-  public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
+    @Override
+    public Visit enter(
+        ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
       Guest guest = new Guest(link);
       guests.add(guest);
       return guest;

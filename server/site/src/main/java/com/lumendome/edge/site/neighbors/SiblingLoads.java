@@ -75,7 +75,11 @@ public final class SiblingLoads {
 
   /** Whether the machine has just started, and has yet to hear how many its siblings hold. */
   public boolean areUnknown() {
-    return watch.awakeUs() <= NeighborWatch.LOST_US && loads.size() < siblings.size();
+    return watch.awakeUs() <= NeighborWatch.LOST_US && anyWasNeverHeard();
+  }
+
+  public boolean anyWasNeverHeard() {
+    return loads.size() < siblings.size();
   }
 
   /**
@@ -100,6 +104,11 @@ public final class SiblingLoads {
   /** At the machines that are in touch, less what they hold past their places. */
   public long freePlaces() {
     return loads.values().stream().filter(this::isHeard).mapToLong(Load::freePlaces).sum();
+  }
+
+  /** The base layers of those that are in touch. */
+  public double baseRate() {
+    return loads.values().stream().filter(this::isHeard).mapToDouble(Load::baseRate).sum();
   }
 
   /** The base layers that the silent ones last had. */
