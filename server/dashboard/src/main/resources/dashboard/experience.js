@@ -1,6 +1,6 @@
 // What viewers got in the last minute, from the sums of one site or of many.
 
-import { count, seconds } from './format.js';
+import { count, percent, seconds } from './format.js';
 
 /** Stalls count as they begin, so of one that began before the minute there is only its time, and it may be over. */
 export function stallCount({ stalls, mostStalls, mostStalledS }) {
@@ -9,6 +9,19 @@ export function stallCount({ stalls, mostStalls, mostStalledS }) {
 }
 
 export const stallTime = ({ stalledS, mostStalledS }) => `${mostStalledS > stalledS ? '≤' : ''}${seconds(mostStalledS)}`;
+
+/**
+ * What limited the picture for longest, and for what share of the time played.
+ * @param {{last_minute: {played_seconds: number, blurred_seconds: Record<string, number>}}[]} sites
+ */
+export function blurOf(sites) {
+  const byCause = Map.groupBy(sites.flatMap(site => Object.entries(site.last_minute.blurred_seconds)), ([cause]) => cause);
+  const sums = [...byCause].map(([cause, times]) => ({ cause, s: times.reduce((sum, [, s]) => sum + s, 0) }));
+  const [longest] = sums.toSorted((a, b) => b.s - a.s);
+  const playedS = sites.reduce((sum, site) => sum + site.last_minute.played_seconds, 0);
+  if (playedS === 0) return '–';
+  return longest?.s >= 0.01 * playedS ? `${longest.cause} ${percent(Math.min(1, longest.s / playedS))}` : 'nothing';
+}
 
 /**
  * Null for a mean of nothing. The figures named `most` add what a lost site may have counted already.

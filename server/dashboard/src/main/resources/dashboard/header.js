@@ -1,7 +1,7 @@
 // The fleet's totals, and the health of the nodes behind them.
 
 import { byId, field, fill, list, showSentences } from './dom.js';
-import { experienceOf, stallCount, stallTime } from './experience.js';
+import { blurOf, experienceOf, stallCount, stallTime } from './experience.js';
 import { bookedRate, count, decibels, HEALTHS, ms, offeredRate, rateOf, seconds } from './format.js';
 
 const ROLES = { origin: 'Origins', registrar: 'Registrars', traces: 'Trace stores' };
@@ -25,6 +25,7 @@ export function showHeader({ viewers, sites, backends, byte_scale: byteScale }) 
   const { qualityDb, stalls, mostStalledS, startupS } = experience;
   fill(totals, {
     quality: decibels(qualityDb),
+    blur: blurOf(sites),
     stalls: mostStalledS > 0 ? `${stallCount(experience)}, ${stallTime(experience)}` : count(stalls),
     startup: seconds(startupS),
     viewers: count(whole ? viewers : null),

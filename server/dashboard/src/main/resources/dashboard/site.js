@@ -2,6 +2,7 @@
 
 import { showCharts } from './charts.js';
 import { byId, field, fill, list, showSentences } from './dom.js';
+import { blurOf } from './experience.js';
 import { fillSentence } from './fill.js';
 import { showBadges } from './fleet.js';
 import { badges, bookedRate, count, notices, rateOf, state } from './format.js';
@@ -40,7 +41,7 @@ export function showSite({ sites, selected, now_ms: nowMs }) {
   const { tone } = state(site);
   byId('site').dataset.tone = tone;
   showBadges(field(byId('site'), 'state'), tone === 'up' ? [{ tone, label: 'up' }] : badges(site));
-  fill(byId('site'), { id, neighbors: surroundings(selected, sites), fill: fillSentence(site) });
+  fill(byId('site'), { id, neighbors: surroundings(selected, sites), fill: [site.last_minute.played_seconds > 0 && `Blurred by: ${blurOf([site])}.`, fillSentence(site)].filter(Boolean).join(' ') });
   // Warnings may stand for long, so they go above the map and do not cover it.
   const isWarning = notice => notice.tone === 'warning';
   showSentences(byId('banners'), notices(site).filter(notice => !isWarning(notice)));

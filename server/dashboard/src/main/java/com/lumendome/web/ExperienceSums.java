@@ -1,5 +1,7 @@
 package com.lumendome.web;
 
+import java.util.Map;
+import java.util.TreeMap;
 import tools.jackson.databind.JsonNode;
 
 /** Sums of what a site's viewers got, as under {@code experience} in its status. */
@@ -12,10 +14,13 @@ record ExperienceSums(
     double scoredSeconds,
     double qualityDbSeconds,
     long uncertainStalls,
-    double uncertainStalledSeconds) {
-  static final ExperienceSums NONE = new ExperienceSums(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    double uncertainStalledSeconds,
+ Map<String, Double> blurredSeconds) {
+  static final ExperienceSums NONE = new ExperienceSums(0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
 
   static ExperienceSums of(JsonNode sums) {
+    Map<String, Double> blurred = new TreeMap<>();
+    sums.path("blurred_seconds").forEachEntry((cause, time) -> blurred.put(cause, time.asDouble(0)));
     return new ExperienceSums(
         sums.path("starts").asLong(0),
         sums.path("startup_seconds").asDouble(0),
@@ -25,7 +30,7 @@ record ExperienceSums(
         sums.path("scored_seconds").asDouble(0),
         sums.path("quality_db_seconds").asDouble(0),
         sums.path("uncertain_stalls").asLong(0),
-        sums.path("uncertain_stalled_seconds").asDouble(0));
+        sums.path("uncertain_stalled_seconds").asDouble(0), blurred);
   }
 
   ExperienceSums plus(ExperienceSums other) {
@@ -37,6 +42,8 @@ record ExperienceSums(
   }
 
   private ExperienceSums plus(ExperienceSums other, int sign) {
+    Map<String, Double> blurred = new TreeMap<>(blurredSeconds);
+    other.blurredSeconds.forEach((cause, time) -> blurred.merge(cause, sign * time, Double::sum));
     return new ExperienceSums(
         starts + sign * other.starts,
         startupSeconds + sign * other.startupSeconds,
@@ -46,6 +53,6 @@ record ExperienceSums(
         scoredSeconds + sign * other.scoredSeconds,
         qualityDbSeconds + sign * other.qualityDbSeconds,
         uncertainStalls + sign * other.uncertainStalls,
-        uncertainStalledSeconds + sign * other.uncertainStalledSeconds);
+        uncertainStalledSeconds + sign * other.uncertainStalledSeconds, blurred);
   }
 }

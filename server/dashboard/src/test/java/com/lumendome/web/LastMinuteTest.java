@@ -2,6 +2,7 @@ package com.lumendome.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LastMinuteTest {
@@ -28,6 +29,6 @@ class LastMinuteTest {
   }
 
   private static ExperienceSums stalls(long count) {
-    return new ExperienceSums(0, 0, 0, count, 0, 0, 0, 0, 0);
+    return new ExperienceSums(0, 0, 0, count, 0, 0, 0, 0, 0, Map.of());
   }
 }

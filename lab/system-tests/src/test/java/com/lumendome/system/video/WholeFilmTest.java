@@ -1,5 +1,6 @@
 package com.lumendome.system.video;
 
+import java.util.Map;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -310,7 +311,7 @@ class WholeFilmTest {
             null,
             List.of(),
             null,
-            null);
+            null, Map.of(), List.of());
     Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(
         records.resolve(LocalDate.ofInstant(then, ZoneOffset.UTC) + "-000001.jsonl"),

@@ -56,6 +56,7 @@ final class ViewingTables {
         + "\n"
         + totals("LAST SITE", viewings, ViewingRecord::site)
         + ("\nEndings: " + endings + ".\n")
+        + blur(viewings)
         + (worst.isEmpty()
             ? "Nobody stalled.\n"
             : "\n" + causes(viewings) + "\nThe longest stalled:\n" + list(worst));
@@ -87,6 +88,31 @@ final class ViewingTables {
       String rest = cell("%d", viewing.bsa() - listed);
       table.row("-", show(viewing), rest, seconds(viewing.bsda() - listedMs), "unknown");
     }
+  }
+
+  private static String blur(List<ViewingRecord> viewings) {
+    Table table = new Table("BLURRED BY", "VIEWINGS", "TIME");
+    viewings.stream()
+        .flatMap(it -> it.blurredMs().entrySet().stream())
+        .collect(groupingBy(Map.Entry::getKey, Collectors.summarizingLong(Map.Entry::getValue)))
+        .entrySet()
+        .stream()
+        .sorted(Comparator.comparingLong(cause -> -cause.getValue().getSum()))
+        .forEach(
+            cause ->
+                table.row(
+                    cause.getKey(),
+                    cell("%d", cause.getValue().getCount()),
+                    cell("%.0f s", cause.getValue().getSum() / 1e3)));
+    return table.rows().size() == 1 ? "" : "\n" + table.listing() + "\n";
+  }
+
+  /** The limit of its picture that lasted longest. */
+  private static String blur(ViewingRecord viewing) {
+    return viewing.blurredMs().entrySet().stream()
+        .max(Map.Entry.comparingByValue())
+        .map(longest -> longest.getKey() + cell(" (%.0f s)", longest.getValue() / 1e3))
+        .orElse("-");
   }
 
   private static String causes(List<ViewingRecord> viewings) {
@@ -124,6 +150,7 @@ final class ViewingTables {
             "STALLED",
             "LAST STALL",
             "QUALITY",
+            "BLURRED BY",
             "MOVES",
             "LINK",
             "SENT",
@@ -141,6 +168,7 @@ final class ViewingTables {
           seconds(it.bsda()),
           it.lastStall() == null ? "-" : time(it.lastStall()),
           cell("%.1f dB", it.qualityDb()),
+ blur(it),
           cell("%d", it.moves()),
           cell("%.1f Mbps", it.mtp() == null ? null : it.mtp() / 1e3),
           size(it.bytes()),

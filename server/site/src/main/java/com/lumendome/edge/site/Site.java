@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
@@ -125,6 +126,7 @@ public final class Site implements PeerMachine {
   private Fitness fitness = Fitness.FIT;
   private boolean warming;
   private boolean cpuOnlyForBase;
+  private PictureLimit pictureLimit = PictureLimit.NONE;
   private long clearedAtUs;
   private long bookedUs;
   private long firstTickUs = Long.MAX_VALUE;
@@ -267,7 +269,10 @@ public final class Site implements PeerMachine {
       case HeldTiles held -> session.hold(held);
       case Bid bid when bid.number() <= session.bidNumber() ->
           roster.dismiss(session, Goodbye.of(Reason.BAD_MESSAGE, "bid numbers must rise"));
-      case Bid bid -> session.take(bid, !hasCpuOnlyForBase(), nowUs);
+      case Bid bid -> {
+        session.take(bid, !hasCpuOnlyForBase(), nowUs);
+        session.limitedBy(pictureLimit);
+      }
     }
     if (session.open() && !(message instanceof Upload)) {
       session.review(nowUs);
@@ -598,6 +603,7 @@ public final class Site implements PeerMachine {
     network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
     admission.review(seats.firstGroupAnswers(nowUs), network.carriedBytesPerSecond(), nowUs);
     line.tick(nowUs);
+    pictureLimit = capacity.pictureLimit(ports.allocator().price() > 0);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
     budget.length.saveCpu(paces.savesCpu());
     standbys.tick(nowUs);

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import java.util.Map;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
 import io.micrometer.core.instrument.Counter;
@@ -57,7 +58,7 @@ final class ExperienceMeters {
     quality.increment(stretch.dbMs() / 1e3);
   }
 
-  ExperienceTotals totals(ExperienceMeters uncertain, long rescues) {
+  ExperienceTotals totals(ExperienceMeters uncertain, long rescues, Map<String, Double> blurredSeconds) {
     return new ExperienceTotals(
         startup.count(),
         startup.totalTime(TimeUnit.SECONDS),
@@ -69,7 +70,7 @@ final class ExperienceMeters {
         quality.count(),
         (long) uncertain.stalls.count(),
         uncertain.stalled.count(),
-        rescues);
+        rescues, blurredSeconds);
   }
 
   long usedAtUs() {

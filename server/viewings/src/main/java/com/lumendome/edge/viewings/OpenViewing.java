@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallHistory;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -43,6 +44,7 @@ final class OpenViewing {
   private int positionMs;
   private int bytesPerSecond;
   private long bytes;
+  private ViewingTally tally = ViewingTally.NOTHING;
   private ViewingRecord.@Nullable Trouble trouble;
   private int refusals;
   private Ending ending = Ending.REFUSED;
@@ -74,7 +76,7 @@ final class OpenViewing {
     startedMs = number == 0 ? heardMs - report.ageMs() : startedMs;
     number = report.number();
     total = report.total();
-    bytes += from.takeBytes();
+    takeFrom(from);
     unreported = Stretch.NOTHING;
     goOn(from, claim.stretch(), bid);
     return claim;
@@ -82,7 +84,7 @@ final class OpenViewing {
 
   /** A connection that has been replaced may still be read. Its stalls are the later one's too. */
   Stretch estimate(ViewingTap from, long helloUs, PlayheadWatch watch, Bid bid) {
-    bytes += from.takeBytes();
+    takeFrom(from);
     boolean replaced = helloUs < lastHelloUs;
     Stretch seen = watch.take();
     Stretch stretch = replaced ? Stretch.estimated(seen.playedMs(), 0, 0) : seen;
@@ -134,7 +136,7 @@ final class OpenViewing {
   }
 
   void end(ViewingTap from, Ending how, @Nullable String why, Stretch sinceReport, Bid last) {
-    bytes += from.takeBytes();
+    takeFrom(from);
     from.trouble().ifPresent(it -> trouble = new ViewingRecord.Trouble(heardMs, it.word()));
     if (from.equals(connection)) {
       unreported = sinceReport;
@@ -205,7 +207,13 @@ final class OpenViewing {
         bytes,
         stalls.list(),
         trouble,
-        Objects.toString(key.sold(), null));
+        Objects.toString(key.sold(), null),
+ tally.blurredMs(), tally.played());
+  }
+
+  private void takeFrom(ViewingTap connected) {
+    bytes += connected.takeBytes();
+    tally = tally.plus(connected.takeTally());
   }
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {

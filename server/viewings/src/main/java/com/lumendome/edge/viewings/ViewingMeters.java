@@ -1,5 +1,7 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.site.link.PictureLimit;
+import java.util.TreeMap;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -32,6 +34,7 @@ final class ViewingMeters {
   private final ExperienceMeters uncertain;
   private final Map<Labels, ExperienceMeters> shows = new ConcurrentHashMap<>();
   private final Map<Ending, Counter> endings = new EnumMap<>(Ending.class);
+  private final Map<String, Counter> blurred = new TreeMap<>();
 
   ViewingMeters(MeterRegistry registry, Function<Digest, String> titles) {
     this.registry = registry;
@@ -40,6 +43,13 @@ final class ViewingMeters {
     uncertain = new ExperienceMeters(registry, "lumen.site.uncertain.", Tags.empty(), 0);
     rescues = registry.counter("lumen.viewings.rescues");
     doubted = registry.counter("lumen.viewings.doubted");
+    for (PictureLimit limit : PictureLimit.values()) {
+      if (limit != PictureLimit.NONE) {
+        blurred.put(
+            limit.word(),
+            registry.counter("lumen.site.experience.blurred.seconds", "cause", limit.word()));
+      }
+    }
     for (Ending ending : Ending.values()) {
       if (ending != Ending.WATCHING) {
         endings.put(ending, registry.counter("lumen.viewings.ended", "end", ending.word()));
@@ -56,6 +66,10 @@ final class ViewingMeters {
     if (own != null) {
       own.add(stretch, nowUs);
     }
+  }
+
+  void addBlur(Map<String, Long> msByCause) {
+    msByCause.forEach((cause, ms) -> Objects.requireNonNull(blurred.get(cause)).increment(ms / 1e3));
   }
 
   void addUncertain(Stretch stretch) {
@@ -81,7 +95,10 @@ final class ViewingMeters {
   }
 
   ExperienceTotals totals() {
-    return site.totals(uncertain, (long) rescues.count());
+    Map<String, Double> blurredSeconds = new TreeMap<>();
+    blurred.forEach((cause, seconds) -> blurredSeconds.put(cause, seconds.count()));
+    blurredSeconds.values().removeIf(seconds -> seconds == 0);
+    return site.totals(uncertain, (long) rescues.count(), blurredSeconds);
   }
 
   private ExperienceMeters register(Labels labels, long nowUs) {

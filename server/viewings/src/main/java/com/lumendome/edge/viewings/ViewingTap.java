@@ -1,5 +1,8 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.site.link.PictureLimit;
+import com.lumendome.edge.viewings.archive.ViewingTally;
+import java.util.function.Supplier;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallCause;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -46,9 +49,11 @@ public final class ViewingTap {
 
   private LongSupplier written = () -> 0;
   private long recordedBytes;
+  private Supplier<PictureLimit> limit = () -> PictureLimit.NONE;
 
   // Of the last stay.
   private StallJudge judge;
+  private PictureWatch picture;
   private Optional<StallCause> trouble = Optional.empty();
 
   /** Null between stays. */
@@ -97,6 +102,11 @@ public final class ViewingTap {
   /** The count is of the messages that have been written on this connection. */
   public void countBytesWith(LongSupplier count) {
     written = count;
+  }
+
+  /** Takes what the site says that it is. */
+  public void explainBlurWith(Supplier<PictureLimit> ofSite) {
+    limit = ofSite;
   }
 
   public void received(ViewerMessage message) {
@@ -159,6 +169,13 @@ public final class ViewingTap {
     return fresh;
   }
 
+  /** What no record has yet. The metrics count it now. */
+  ViewingTally takeTally() {
+    ViewingTally fresh = picture.take();
+    viewings.countBlur(fresh);
+    return fresh;
+  }
+
   StallCause stallCause() {
     return judge.verdict();
   }
@@ -169,6 +186,7 @@ public final class ViewingTap {
 
   private void begin(Hello hello) {
     judge = new StallJudge(viewings.insight(), show, hello, clockUs.getAsLong());
+    picture = new PictureWatch(hello.playhead(), written.getAsLong(), clockUs.getAsLong());
     stay = hello.can(Ability.STANDBY) ? null : new Stay(hello, clockUs.getAsLong());
   }
 
@@ -176,6 +194,7 @@ public final class ViewingTap {
     now.bid = bid;
     long nowUs = clockUs.getAsLong();
     judge.bid(bid, written.getAsLong(), nowUs);
+    picture.follow(bid, written.getAsLong(), limit.get(), nowUs);
     if (now.watch == null) {
       if (now.hello.need() != Hello.Need.NEWCOMER) {
         viewings.countRescue();

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
@@ -140,6 +141,10 @@ public final class Viewings {
   /** For a claim of which another site may have counted a part. */
   void countAsUncertain(ReportClaim claim) {
     meters.addUncertain(allowed(claim));
+  }
+
+  void countBlur(ViewingTally tally) {
+    meters.addBlur(tally.blurredMs());
   }
 
   /** A viewer who has lost its site plays here. */

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -77,7 +78,7 @@ class ViewingsTest {
     tap.closed();
 
     assertThat(site.totals())
-        .isEqualTo(new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20, 0, 0, 0));
+        .isEqualTo(new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20, 0, 0, 0, Map.of()));
     assertThat(registry.get("lumen.show.stalls").tag("title", "Encore").counter().count()).isOne();
     assertThat(site.takeEnded())
         .extracting("viewer", "sid", "msd", "playedMs", "bsa", "bsda", "qualityDb", "mtp", "end")
@@ -476,7 +477,7 @@ class ViewingsTest {
     arrivals.settle();
 
     assertThat(registry.counter("lumen.site.uncertain.played.seconds").count()).isEqualTo(10);
-    assertThat(site.totals()).isEqualTo(new ExperienceTotals(0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0));
+    assertThat(site.totals()).isEqualTo(new ExperienceTotals(0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, Map.of()));
   }
 
   @Test

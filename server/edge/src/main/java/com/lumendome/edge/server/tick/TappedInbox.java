@@ -28,6 +28,7 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
   @Override
   public Visit enter(ViewerLink link, String viewer, Digest show, Hello hello, UploadFence fence) {
     ViewingTap tap = viewings.tap(viewer, show, hello);
+    tap.explainBlurWith(link::limit);
     link.sold().ifPresent(tap::playsTwinOf);
     link.sale().firstCamera().ifPresent(tap::recordUnder);
     return new Tapped(site.enter(link, viewer, show, hello, fence), tap);

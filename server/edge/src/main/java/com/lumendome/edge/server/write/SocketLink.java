@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.write;
 
+import com.lumendome.edge.site.link.PictureLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
@@ -48,6 +49,7 @@ public final class SocketLink implements ViewerLink {
   private final AtomicInteger unwrittenBursts = new AtomicInteger();
   private final TcpWatch watch;
   private final UnreadMedia unread = new UnreadMedia();
+  private volatile PictureLimit limit = PictureLimit.NONE;
   private volatile boolean ended; // set by the event loop
   private long messageBytes; // the event loop only
   private volatile Supplier<Optional<Digest>> fallback = Optional::empty;
@@ -95,6 +97,16 @@ public final class SocketLink implements ViewerLink {
   @Override
   public @Nullable TcpState tcp() {
     return watch.latest(sentBytes);
+  }
+
+  @Override
+  public void limitedBy(PictureLimit latest) {
+    limit = latest;
+  }
+
+  @Override
+  public PictureLimit limit() {
+    return limit;
   }
 
   @Override

@@ -53,6 +53,14 @@ public interface ViewerLink {
     return Sale.PLAIN;
   }
 
+  /** Says what, as far as the site knows, holds the viewer's picture down. */
+  default void limitedBy(PictureLimit limit) {}
+
+  /** The last that was said. Any thread may ask. */
+  default PictureLimit limit() {
+    return PictureLimit.NONE;
+  }
+
   /** Closes after what has been sent, or soon if that does not drain. */
   void close();
 }

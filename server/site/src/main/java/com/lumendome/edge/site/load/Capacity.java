@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.load;
 
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.TickLength;
 
@@ -92,6 +93,15 @@ public final class Capacity {
       return Limit.NETWORK;
     }
     return cpu.share() <= sourcesShare ? Limit.CPU : Limit.SOURCES;
+  }
+
+  /** What holds its viewers' picture down. */
+  public PictureLimit pictureLimit(boolean soldOut) {
+    return switch (limit()) {
+      case CPU -> PictureLimit.CPU;
+      case SOURCES -> PictureLimit.SOURCES;
+      case LINK, NETWORK -> soldOut ? PictureLimit.PRICE : PictureLimit.NONE;
+    };
   }
 
   /** The part of this tick that earlier bursts leave free on the wire. Nothing may pass it. */

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -327,6 +328,11 @@ public final class Session {
       turnedAtUs = nowUs;
       prompt();
     }
+  }
+
+  /** Takes what limits all of the site's viewers, for this one's record. */
+  public void limitedBy(PictureLimit ofSite) {
+    link.limitedBy(standing != Standing.SEATED || place.baseOnly ? PictureLimit.SEAT : ofSite);
   }
 
   /** Has the next tick send the viewer a burst, ahead of those that only carry media. */

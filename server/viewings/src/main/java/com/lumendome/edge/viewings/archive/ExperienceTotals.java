@@ -1,5 +1,7 @@
 package com.lumendome.edge.viewings.archive;
 
+import java.util.Map;
+
 /**
  * What a site's viewers have got since it started, for its status. Times are in seconds.
  *
@@ -8,6 +10,7 @@ package com.lumendome.edge.viewings.archive;
  * @param qualityDbSeconds divided by {@code scoredSeconds}, it is the mean quality in view
  * @param uncertainStalls further ones, which another site may have counted too
  * @param rescues times that a viewer who had lost its site began to play here
+ * @param blurredSeconds played with less than the sharpest picture, by what limited it
  */
 public record ExperienceTotals(
     long starts,
@@ -20,4 +23,5 @@ public record ExperienceTotals(
     double qualityDbSeconds,
     long uncertainStalls,
     double uncertainStalledSeconds,
-    long rescues) {}
+    long rescues,
+ Map<String, Double> blurredSeconds) {}

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings.archive;
 
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -38,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param bytes of the messages that this site has sent the viewer since then
  * @param stalls those that this site has heard of
  * @param trouble what was wrong when a connection last ended badly here
- * @param sold the show in the ticket, if {@code cid} is its twin. Absent before release 0.7.0
+ * @param sold the show in the ticket, if {@code cid} is its twin. It and the rest are absent before release 0.7.0
+ * @param blurredMs as in {@link ViewingTally}, and so is {@code played}
  */
 public record ViewingRecord(
     long ts,
@@ -67,7 +69,9 @@ public record ViewingRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
         List<RecordedStall> stalls,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sold) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sold,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL) Map<String, Long> blurredMs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL) List<ViewingTally.Part> played) {
   public static final String FIRST = "first";
   public static final String LATER = "later";
 
@@ -79,6 +83,14 @@ public record ViewingRecord(
     Digest.parse(cid);
     Optional.ofNullable(sold).ifPresent(Digest::parse);
     stalls = Objects.requireNonNullElse(stalls, List.of());
+    blurredMs = Objects.requireNonNullElse(blurredMs, Map.of());
+    played = Objects.requireNonNullElse(played, List.of());
+  }
+
+  private static ViewingTally tallyOf(Collection<ViewingRecord> records) {
+    return records.stream()
+        .map(it -> new ViewingTally(it.blurredMs, it.played))
+        .reduce(ViewingTally.NOTHING, ViewingTally::plus);
   }
 
   /** As it stands once the process that wrote it has gone. */
@@ -95,7 +107,7 @@ public record ViewingRecord(
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
         qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble,
-        sold);
+        sold, blurredMs, played);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
@@ -106,6 +118,7 @@ public record ViewingRecord(
             .filter(it -> it != null && bsa > 0)
             .max(Long::compare)
             .orElse(null);
+    ViewingTally tally = tallyOf(lines);
     return new ViewingRecord(
         ts,
         started,
@@ -132,7 +145,7 @@ public record ViewingRecord(
         bytesOf(lines),
         StallHistory.of(lines, this, troubles),
         trouble,
-        sold);
+        sold, tally.blurredMs(), tally.played());
   }
 
   /** Null if none of them has a count. */
@@ -148,7 +161,8 @@ public record ViewingRecord(
   ViewingRecord with(ViewingRecord part) {
     boolean follows = part.started >= ts;
     ViewingRecord last = follows ? part : this;
-    int played = Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
+    ViewingTally tally = tallyOf(List.of(this, part));
+    int playedInAll = Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
     int refused = part.site.equals(site) ? refusals + part.refusals : last.refusals;
     return new ViewingRecord(
         last.ts,
@@ -160,7 +174,7 @@ public record ViewingRecord(
         sid,
         sn,
         msd,
-        played,
+        playedInAll,
         bsa,
         bsda,
         lastStall,
@@ -176,6 +190,6 @@ public record ViewingRecord(
         bytesOf(List.of(this, part)),
         stalls,
         trouble,
-        sold);
+        sold, tally.blurredMs(), tally.played());
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings.archive;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.config.ClusterFile;
@@ -81,6 +82,6 @@ class FoundViewingsTest {
         bytes,
         List.of(),
         null,
-        null);
+        null, Map.of(), List.of());
   }
 }

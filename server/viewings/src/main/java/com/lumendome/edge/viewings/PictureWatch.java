@@ -1,0 +1,96 @@
+package com.lumendome.edge.viewings;
+
+import com.lumendome.edge.site.link.PictureLimit;
+import com.lumendome.edge.viewings.archive.ViewingTally;
+import com.lumendome.media.Grid;
+import com.lumendome.protocol.Playhead;
+import com.lumendome.protocol.ViewerMessage.Bid;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Reads from one stay's bids which parts of the show were played, and what limited the picture. */
+final class PictureWatch {
+  /** A site leaves part of a viewer's link free, and cannot fill it between segments. */
+  private static final double FULL_LINK = 0.6;
+
+  /** A forecast leaves out a little of the view. Only decoders make it leave out more. */
+  private static final double WHOLE_VIEW = 0.8;
+
+  /** Longer than a segment, whose tiles come in a rush. */
+  private static final double RATE_MEMORY_US = 2e6;
+
+  /** Bids may bunch on their way, but a playhead that gains more than this has skipped. */
+  private static final int SLACK_MS = 2_000;
+
+  private static final PictureLimit[] LIMITS = PictureLimit.values();
+
+  private final long[] limitedMs = new long[LIMITS.length];
+  private ViewingTally earlier = ViewingTally.NOTHING;
+  private Playhead last;
+  private long lastUs;
+  private long lastBytes;
+  private double recentBytes;
+  private int fromMs;
+
+  PictureWatch(Playhead first, long writtenBytes, long nowUs) {
+    last = first;
+    lastUs = nowUs;
+    lastBytes = writtenBytes;
+    fromMs = first.positionMs();
+  }
+
+  void follow(Bid bid, long writtenBytes, PictureLimit ofSite, long nowUs) {
+    Playhead next = bid.playhead();
+    long sinceUs = nowUs - lastUs;
+    recentBytes = recentBytes * Math.exp(-sinceUs / RATE_MEMORY_US) + (writtenBytes - lastBytes);
+    int movedMs = next.positionMs() - last.positionMs();
+    if (next.epoch() != last.epoch() || movedMs < 0 || movedMs > sinceUs / 1_000 + SLACK_MS) {
+      earlier = take();
+      fromMs = next.positionMs();
+    } else if (!next.paused()) {
+      limitedMs[limit(bid, ofSite).ordinal()] += Math.min(movedMs, sinceUs / 1_000);
+    }
+    last = next;
+    lastUs = nowUs;
+    lastBytes = writtenBytes;
+  }
+
+  /** What has happened since the last call. */
+  ViewingTally take() {
+    Map<String, Long> blurred = new TreeMap<>();
+    for (PictureLimit limit : LIMITS) {
+      if (limit != PictureLimit.NONE && limitedMs[limit.ordinal()] > 0) {
+        blurred.put(limit.word(), limitedMs[limit.ordinal()]);
+      }
+    }
+    ViewingTally.Part part = new ViewingTally.Part(seconds(fromMs), seconds(last.positionMs()));
+    ViewingTally all = earlier.plus(new ViewingTally(blurred, part.seconds() > 0 ? List.of(part) : List.of()));
+    Arrays.fill(limitedMs, 0);
+    earlier = ViewingTally.NOTHING;
+    fromMs = last.positionMs();
+    return all;
+  }
+
+  /** Of several limits, the one without whose end the others would not matter. */
+  private PictureLimit limit(Bid bid, PictureLimit ofSite) {
+    if (ofSite == PictureLimit.SEAT || ofSite == PictureLimit.CPU) {
+      return ofSite;
+    }
+    if (!bid.windows().isEmpty() && bid.windows().getFirst().totalShare() < WHOLE_VIEW) {
+      return PictureLimit.DECODERS;
+    }
+    int linkRate = bid.link().bytesPerSecond();
+    if (linkRate > 0 && recentBytes * 1e6 / RATE_MEMORY_US >= FULL_LINK * linkRate) {
+      return PictureLimit.LINK;
+    }
+    return ofSite == PictureLimit.NONE && bid.maxLevel() < Grid.TOP_LEVEL
+        ? PictureLimit.DECODERS
+        : ofSite;
+  }
+
+  private static int seconds(int ms) {
+    return (ms + 500) / 1_000;
+  }
+}
