@@ -1,14 +1,27 @@
 # Alert rules for Prometheus. They expect the nodes to be scraped as the job "lumen".
-# docs/reference/monitoring.md says how.
+# docs/reference/monitoring.md says how. One fault should fire one alert, so a rule is silent about what
+# follows from another's fault.
 groups:
+  - name: lumen-causes
+    rules:
+      - record: lumen:node_down
+        expr: up{job="lumen"} == 0
+      - record: lumen:region_down
+        expr: count by (region) (lumen:node_down{region!=""}) > 1
+      - record: lumen:log_down
+        expr: max by (job) (lumen_control_leads) == 0
+      # Other nodes go on missing a node for a while after its return.
+      - record: lumen:any_down
+        expr: count(last_over_time(lumen:node_down[2m]) or last_over_time(lumen:log_down[2m]))
+
   - name: lumen-viewers
     rules:
       - alert: LumenViewersStall
         # The ten seconds keep one viewer's poor link at a quiet site from waking anybody.
-        # The stalls of a failover are mostly uncertain. A site of version 0.5.0 lacks that series.
+        # The stalls of a failover are mostly uncertain.
         expr: >-
           (increase(lumen_site_experience_stalled_seconds_total[5m])
-            + (increase(lumen_site_uncertain_stalled_seconds_total[5m]) or 0 * increase(lumen_site_experience_stalled_seconds_total[5m])) > 10)
+            + increase(lumen_site_uncertain_stalled_seconds_total[5m]) > 10)
           > 0.01 * increase(lumen_site_experience_played_seconds_total[5m])
         labels: {severity: page}
         annotations: {summary: "Viewers at {{ $labels.instance }} stall for over 1% of their time. See 'lumen viewings --since 15m'."}
@@ -38,17 +51,28 @@ groups:
   - name: lumen-nodes
     rules:
       - alert: LumenNodeDown
-        expr: up{job="lumen"} == 0
+        expr: >-
+          lumen:node_down unless on (region) lumen:region_down
+          unless (lumen:node_down{role="registrar"} and on () lumen:log_down)
         for: 1m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} does not answer."}
+      - alert: LumenNodesDown
+        expr: >-
+          lumen:region_down
+          unless (count by (region) (lumen:node_down{role="registrar"}) == lumen:region_down and on () lumen:log_down)
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "{{ $value }} nodes in {{ $labels.region }} do not answer. 'lumen status' names them."}
       - alert: LumenNodeNotReady
-        expr: lumen_node_problem == 1 unless lumen_site_draining == 1
+        expr: >-
+          lumen_node_problem == 1 unless lumen_site_draining == 1
+          unless on (instance) (lumen_part_silent == 1 and on () lumen:any_down)
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is not ready. 'lumen status' says why."}
       - alert: LumenPartFailing
-        expr: lumen_part_failing == 1
+        expr: lumen_part_failing == 1 unless (lumen_part_silent == 1 and on () lumen:any_down)
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "At {{ $labels.instance }}, {{ $labels.part }} fails."}
@@ -72,7 +96,7 @@ groups:
         annotations: {summary: "{{ $labels.instance }} refuses other nodes' messages or connections."}
       - alert: LumenPeerTrouble
         expr: >-
-          increase(lumen_peer_dropped_total[2m]) > 0
+          (increase(lumen_peer_dropped_total[2m]) > 0 unless on () lumen:any_down)
           or increase(lumen_peer_strangers_total[2m]) > 0
           or increase(lumen_loop_malformed_total[2m]) > 0
         for: 10m
@@ -83,16 +107,17 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "A source sends {{ $labels.instance }} bytes that fail their check."}
       - alert: LumenControlLogDown
-        expr: max by (job) (lumen_control_leads) == 0
+        expr: lumen:log_down
         for: 1m
         labels: {severity: page}
         annotations: {summary: "The control log has no leader, so no ticket is sold. 'lumen status' says why."}
       - alert: LumenRevocationMissed
         # Nodes are scraped at different moments, so one that follows the log may seem a little behind.
         expr: >-
-          lumen_control_index < on (job) group_left max by (job) (lumen_control_index offset 1m)
+          (lumen_control_index < on (job) group_left max by (job) (lumen_control_index offset 1m)
           or (lumen_control_index < on (job) group_left max by (job) (lumen_control_index)
-            and lumen_control_hears_leader == 0)
+            and lumen_control_hears_leader == 0))
+          unless on () lumen:log_down
         for: 4m
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} lacks revocations or shows that other nodes know of."}
@@ -100,7 +125,9 @@ groups:
   - name: lumen-traces
     rules:
       - alert: LumenStoreCannotSave
-        expr: lumen_traces_has_room == 0 or lumen_traces_caught_up == 0 or lumen_traces_voting == 0 or lumen_traces_linked_peers < 2
+        expr: >-
+          lumen_traces_has_room == 0 or lumen_traces_caught_up == 0 or lumen_traces_voting == 0
+          or (lumen_traces_linked_peers < 2 unless on () lumen:node_down{role="traces"})
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "The trace store {{ $labels.instance }} is full, is behind, or lacks a peer."}
@@ -117,7 +144,9 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: "{{ $labels.instance }} does not keep up with its viewers' head traces, or cannot reach the trace stores."}
       - alert: LumenDeleteUnfinished
-        expr: lumen_viewings_erasing == 1 or lumen_viewings_deletes_unheard_seconds > 60 or lumen_traces_purge_failure == 1
+        expr: >-
+          lumen_viewings_erasing == 1 or lumen_traces_purge_failure == 1
+          or (lumen_viewings_deletes_unheard_seconds > 60 unless on () lumen:log_down)
         for: 15m
         labels: {severity: ticket}
         annotations: {summary: "A deleted viewer's data is still on the disk of {{ $labels.instance }}, or it cannot learn of deletes."}

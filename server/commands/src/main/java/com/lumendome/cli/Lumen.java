@@ -11,6 +11,7 @@ import com.lumendome.cli.cluster.InitCommand;
 import com.lumendome.cli.cluster.MapCommand;
 import com.lumendome.cli.cluster.RestartCommand;
 import com.lumendome.cli.cluster.StatusCommand;
+import com.lumendome.cli.cluster.TargetsCommand;
 import com.lumendome.cli.cluster.UpCommand;
 import com.lumendome.cli.cluster.ValidateCommand;
 import com.lumendome.cli.common.ExitStatus;
@@ -19,6 +20,7 @@ import com.lumendome.cli.nodes.DashboardCommand;
 import com.lumendome.cli.nodes.EdgeCommand;
 import com.lumendome.cli.nodes.OriginCommand;
 import com.lumendome.cli.nodes.RegistrarCommand;
+import com.lumendome.cli.shows.PlanCommand;
 import com.lumendome.cli.shows.PublishCommand;
 import com.lumendome.cli.shows.ShowsCommand;
 import com.lumendome.cli.shows.UnpublishCommand;
@@ -59,6 +61,7 @@ public final class Lumen {
           UpCommand.class,
           ValidateCommand.class,
           StatusCommand.class,
+          TargetsCommand.class,
           MapCommand.class,
           ViewingsCommand.class,
           PublishCommand.class,
@@ -68,6 +71,7 @@ public final class Lumen {
           ShowingCommand.class,
           RevokeCommand.class,
           UnpublishCommand.class,
+          PlanCommand.class,
           WarmCommand.class,
           DrainCommand.class,
           RestartCommand.class,

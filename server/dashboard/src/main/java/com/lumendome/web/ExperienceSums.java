@@ -15,12 +15,13 @@ record ExperienceSums(
     double qualityDbSeconds,
     long uncertainStalls,
     double uncertainStalledSeconds,
- Map<String, Double> blurredSeconds) {
+    Map<String, Double> blurredSeconds) {
   static final ExperienceSums NONE = new ExperienceSums(0, 0, 0, 0, 0, 0, 0, 0, 0, Map.of());
 
   static ExperienceSums of(JsonNode sums) {
     Map<String, Double> blurred = new TreeMap<>();
-    sums.path("blurred_seconds").forEachEntry((cause, time) -> blurred.put(cause, time.asDouble(0)));
+    sums.path("blurred_seconds")
+        .forEachEntry((cause, time) -> blurred.put(cause, time.asDouble(0)));
     return new ExperienceSums(
         sums.path("starts").asLong(0),
         sums.path("startup_seconds").asDouble(0),
@@ -30,7 +31,8 @@ record ExperienceSums(
         sums.path("scored_seconds").asDouble(0),
         sums.path("quality_db_seconds").asDouble(0),
         sums.path("uncertain_stalls").asLong(0),
-        sums.path("uncertain_stalled_seconds").asDouble(0), blurred);
+        sums.path("uncertain_stalled_seconds").asDouble(0),
+        blurred);
   }
 
   ExperienceSums plus(ExperienceSums other) {
@@ -53,6 +55,7 @@ record ExperienceSums(
         scoredSeconds + sign * other.scoredSeconds,
         qualityDbSeconds + sign * other.qualityDbSeconds,
         uncertainStalls + sign * other.uncertainStalls,
-        uncertainStalledSeconds + sign * other.uncertainStalledSeconds, blurred);
+        uncertainStalledSeconds + sign * other.uncertainStalledSeconds,
+        blurred);
   }
 }

@@ -40,6 +40,14 @@ public record OriginClient(ClusterFile cluster, OperatorClient client) {
    * @param current false if no origin reaches the control log, and this is what they last knew
    */
   public record Holdings(List<Holding> shows, Map<String, String> silent, boolean current) {
+    /** By its id, or the newest with that title. */
+    public FolderStorage.Show find(String idOrTitle) {
+      return versions().stream()
+          .filter(it -> it.id().equalsIgnoreCase(idOrTitle) || it.title().equals(idOrTitle))
+          .findFirst()
+          .orElseThrow(() -> unknown(idOrTitle));
+    }
+
     public List<FolderStorage.Show> versions() {
       return shows.stream().map(Holding::show).toList();
     }

@@ -130,6 +130,13 @@ public final class FailingParts {
       Gauge.builder("lumen.part.failing", () -> failure == null ? 0 : 1)
           .tag("part", name)
           .register(metrics);
+      Gauge.builder("lumen.part.silent", () -> isSilent() ? 1 : 0)
+          .tag("part", name)
+          .register(metrics);
+    }
+
+    synchronized boolean isSilent() {
+      return silentSinceUs != Long.MAX_VALUE;
     }
 
     synchronized void fail(Failure now) {

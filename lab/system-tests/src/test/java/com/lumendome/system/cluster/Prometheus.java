@@ -2,7 +2,6 @@ package com.lumendome.system.cluster;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import com.lumendome.config.ClusterFile;
 import com.lumendome.host.Json;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.s3.Minio;
@@ -14,7 +13,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
 /** A real Prometheus on loopback, which scrapes a cluster as the manual says. */
@@ -30,10 +28,8 @@ public record Prometheus(Launched process, int port) implements AutoCloseable {
   public static Prometheus start(Path folder) throws IOException {
     Files.writeString(
         folder.resolve("alerts.yml"), Files.readString(RULES).replace("for: 1m", "for: 1s"));
-    String targets =
-        ClusterFile.read(folder.resolve("cluster.yaml")).members().stream()
-            .map(node -> "'" + node.address() + "'")
-            .collect(Collectors.joining(", "));
+    InProcess.lumen(
+        folder.resolve("cluster.yaml"), 0, "targets", "--out=" + folder.resolve("targets.json"));
     Files.writeString(
         folder.resolve("prometheus.yml"),
         """
@@ -44,9 +40,8 @@ public record Prometheus(Launched process, int port) implements AutoCloseable {
             scheme: https
             tls_config: {ca_file: keys/public/ca.pem}
             authorization: {credentials_file: keys/operator/metrics-token}
-            static_configs: [{targets: [%s]}]
-        """
-            .formatted(targets));
+            file_sd_configs: [{files: [targets.json]}]
+        """);
     int port = LocalCluster.freePorts(1);
     ProcessBuilder command =
         new ProcessBuilder(
@@ -64,6 +59,11 @@ public record Prometheus(Launched process, int port) implements AutoCloseable {
         .valueStream()
         .map(series -> series.at("/metric/instance").asString(""))
         .toList();
+  }
+
+  /** The name of each alert that fires, or will if things stay as they are. */
+  public List<String> alerts() throws IOException {
+    return get("alerts").findValuesAsString("alertname");
   }
 
   public JsonNode get(String api) throws IOException {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
 
 /** What an operator can see of a running cluster and its viewers. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -74,7 +75,7 @@ class MonitoringIT {
             "lumen_site_regrant_in_site_ms_p99", "lumen_edge_cuts_total", "lumen_origin_shows")
         .containsAll(
             matches("(lumen_\\w+)", Files.readString(Prometheus.RULES)).stream()
-                .filter(name -> !name.equals("lumen_part_failing")) // It is named by its failure.
+                .filter(name -> !name.startsWith("lumen_part_")) // Those are named by a failure.
                 .toList());
   }
 
@@ -112,6 +113,7 @@ class MonitoringIT {
     assertThat(record.bsda()).isPositive().isEqualTo(ann.stats().stalledUs() / 1_000);
     assertThat((long) record.playedMs()).isCloseTo(ann.stats().positionUs() / 1_000, within(1L));
     assertThat(record.stalls().stream().mapToInt(RecordedStall::ms).sum()).isEqualTo(record.bsda());
+    assertThat(record.played()).extracting("fromS").containsExactly(0);
     assertThat(record.bytes()).as("at least its base layer").isGreaterThan(5L * record.playedMs());
     assertThat(lumen(0, "viewings", "--viewer", "ann"))
         .containsPattern("LENGTH +CAUSE\\n.* s +[a-z]+");
@@ -136,14 +138,14 @@ class MonitoringIT {
   }
 
   @Test
-  @Order(4)
+  @Order(6)
   void prometheusTakesTheRulesAndFiresOneForAnOutage() throws Exception {
     Prometheus.assumeInstalled();
     Launched.start(
             new ProcessBuilder("promtool", "check", "rules", Prometheus.RULES.toString()), folder)
         .exitsWith(0);
     String down = "ALERTS{alertname='LumenNodeDown', alertstate='firing'}";
-    String site = file.member("s2").address().toString();
+    String site = "s2";
     try (Prometheus prometheus = Prometheus.start(folder)) {
       await().until(() -> prometheus.instances("lumen_site_viewers").contains(site));
       await().until(() -> !prometheus.instances(down).contains(site));
@@ -156,6 +158,72 @@ class MonitoringIT {
                       .isNotEmpty()
                       .containsOnly("ok"));
     }
+  }
+
+  @Test
+  @Order(5)
+  void oneFaultRaisesOneAlert() throws Exception {
+    Prometheus.assumeInstalled();
+    try (Prometheus prometheus = Prometheus.start(folder)) {
+      await().until(() -> prometheus.instances("up{role='edge', site='s1'} == 1").contains("s1"));
+      await().until(() -> prometheus.instances("up == 1").size() == file.members().size());
+
+      cluster.freeze("traces1");
+      await().until(() -> prometheus.instances("lumen_traces_linked_peers < 2").size() == 2);
+      await()
+          .until(() -> prometheus.instances("lumen_part_failing{part='traces1'} == 1").size() == 2);
+      await().until(() -> ofNodes(prometheus), List.of("LumenNodeDown")::equals);
+      cluster.kill("traces1");
+      await().until(() -> ofNodes(prometheus), List::isEmpty);
+
+      cluster.freeze("registrar1");
+      cluster.freeze("registrar2");
+      await()
+          .until(() -> prometheus.instances("lumen_part_failing{role='edge'} == 1").contains("s1"));
+      await().until(() -> prometheus.instances("lumen_node_problem == 1").contains("registrar3"));
+      await().until(() -> ofNodes(prometheus), List.of("LumenControlLogDown")::equals);
+      cluster.kill("registrar1");
+      cluster.kill("registrar2");
+      await().until(() -> prometheus.instances("lumen_control_leads == 1").size() == 1);
+    }
+  }
+
+  /** Not those of the viewers that came before, nor of a machine that other tests keep busy. */
+  private static List<String> ofNodes(Prometheus prometheus) throws IOException {
+    return prometheus.alerts().stream()
+        .filter(name -> !List.of("LumenViewersStall", "LumenSiteShortOfCpu").contains(name))
+        .toList();
+  }
+
+  @Test
+  @Order(4)
+  void everyListComesAsJsonToo() {
+    assertThat(json("shows").at("/0/title").asString()).isEqualTo("encore");
+    assertThat(json("validate").at("/sites/1/site").asString()).isEqualTo("s2");
+    assertThat(json("route", "encore").at("/sites").size()).isEqualTo(2);
+    assertThat(
+            json("showing schedule", "encore", "--in-s=900", "--name=late")
+                .at("/0/showing")
+                .asString())
+        .isEqualTo("late");
+    assertThat(json("showing list").at("/0/lobby_s").asInt()).isEqualTo(600);
+    await().until(() -> json("warm").at("/0/title").asString().equals("encore"));
+    assertThat(json("showing cancel", "late").at("/in_doubt").isArray()).isTrue();
+    assertThat(json("revoke", "--viewer=nobody").at("/connections_ended").asInt(-1)).isZero();
+    assertThat(json("control lost").isArray()).isTrue();
+    assertThat(json("traces backup", "--out=" + folder.resolve("backup")).at("/deletes").asInt())
+        .isOne();
+    assertThat(json("traces export", "--out=" + folder.resolve("export")).at("/chunks").asInt())
+        .isPositive();
+    assertThat(json("plan", "encore", "--viewers=1").at("/origins_bytes").asLong()).isPositive();
+  }
+
+  private static JsonNode json(String command, String... arguments) {
+    return Json.MAPPER.readTree(
+        lumen(
+            0,
+            command,
+            Stream.concat(Stream.of(arguments), Stream.of("--json")).toArray(String[]::new)));
   }
 
   @Test

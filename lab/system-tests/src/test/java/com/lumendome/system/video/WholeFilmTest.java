@@ -1,6 +1,5 @@
 package com.lumendome.system.video;
 
-import java.util.Map;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -34,6 +33,7 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -311,7 +311,9 @@ class WholeFilmTest {
             null,
             List.of(),
             null,
-            null, Map.of(), List.of());
+            null,
+            Map.of(),
+            List.of());
     Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(
         records.resolve(LocalDate.ofInstant(then, ZoneOffset.UTC) + "-000001.jsonl"),

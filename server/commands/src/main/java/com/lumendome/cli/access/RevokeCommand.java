@@ -3,6 +3,7 @@ package com.lumendome.cli.access;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.client.ControlClient;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
     description = "Ends the tickets that a viewer has so far, and any viewing under way.")
 public final class RevokeCommand implements Callable<Integer> {
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
 
   @Option(
       names = "--viewer",
@@ -66,7 +68,8 @@ public final class RevokeCommand implements Callable<Integer> {
                       show == null ? "" : " for " + show,
                       RevocationKey.describe(RevocationKey.of(viewer)),
                       delivery.connectionsEnded()),
-              spec.commandLine());
+              spec.commandLine(),
+              output);
       if (AccessState.cameBeforeGate(done)) {
         spec.commandLine()
             .getErr()

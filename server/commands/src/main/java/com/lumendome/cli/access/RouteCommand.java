@@ -2,6 +2,7 @@ package com.lumendome.cli.access;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.keys.Privilege;
@@ -15,23 +16,22 @@ import com.lumendome.routing.ViewerPlace;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import picocli.CommandLine.Spec;
 
 @Command(name = "route", description = "Says which site a viewer would be sent to now, and why.")
 public final class RouteCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
   @Mixin private PlaceOptions place;
 
   @Parameters(
@@ -50,7 +50,7 @@ public final class RouteCommand implements Callable<Integer> {
       description = "The origin or site to ask; by default, any.")
   private @Nullable String ask;
 
-  @Spec private CommandSpec spec;
+  private record Routed(String asked, String place, List<SiteChoice> sites) {}
 
   @Override
   public Integer call() throws IOException {
@@ -96,13 +96,7 @@ public final class RouteCommand implements Callable<Integer> {
   private String showId(OriginClient origins) {
     String named = show;
     try {
-      return named == null
-          ? Digest.ZERO.toString()
-          : origins.holdings().versions().stream()
-              .filter(it -> it.id().equalsIgnoreCase(named) || it.title().equals(named))
-              .findFirst()
-              .orElseThrow(() -> OriginClient.unknown(named))
-              .id();
+      return named == null ? Digest.ZERO.toString() : origins.holdings().find(named).id();
     } catch (IOException originsDown) {
       return OperatorClient.escape(String.valueOf(named));
     }
@@ -123,21 +117,24 @@ public final class RouteCommand implements Callable<Integer> {
           Table.percent(site.holds()),
           Table.cell("%.4f", site.cost()));
     }
-    PrintWriter out = spec.commandLine().getOut();
-    why.sites().stream()
-        .limit(1)
-        .forEach(
-            best ->
-                out.printf(
-                    "%s would send a viewer %s to %s: %s.%n",
-                    door,
-                    why.place().isEmpty() ? "of no known place" : "near " + why.place(),
-                    best.site(),
-                    best.state() == SiteChoice.State.OPEN
-                        ? "of the open sites, it has the lowest cost"
-                        : "no site is open"));
-    out.print(table.text());
-    out.println(
-        "A site's cost is its price, raised for the detour and for what it lacks of the show.");
+    String choice =
+        why.sites().stream()
+            .findFirst()
+            .map(
+                best ->
+                    "%s would send a viewer %s to %s: %s.%n"
+                        .formatted(
+                            door,
+                            why.place().isEmpty() ? "of no known place" : "near " + why.place(),
+                            best.site(),
+                            best.state() == SiteChoice.State.OPEN
+                                ? "of the open sites, it has the lowest cost"
+                                : "no site is open"))
+            .orElse("");
+    output.print(
+        new Routed(door, why.place(), why.sites()),
+        choice
+            + table.text()
+            + "A site's cost is its price, raised for the detour and for what it lacks of the show.");
   }
 }

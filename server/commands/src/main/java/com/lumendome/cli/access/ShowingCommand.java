@@ -3,6 +3,7 @@ package com.lumendome.cli.access;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.client.ControlClient;
@@ -17,6 +18,7 @@ import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.List;
 import java.util.Objects;
@@ -44,30 +46,45 @@ public final class ShowingCommand {
 
   private ShowingCommand() {}
 
-  /** Asks the origins, and prints the showings that they answer with. */
-  abstract static class Action implements Callable<Integer> {
+  /** Asks the origins, and prints what they answer. */
+  abstract static class Action<T> implements Callable<Integer> {
     @Mixin ClusterArgument clusterFile;
+    @Mixin JsonOption output;
     @Spec CommandSpec spec;
 
-    abstract String ask(OriginClient origins, OperatorClient client) throws IOException;
+    abstract T ask(OriginClient origins, OperatorClient client) throws IOException;
 
     /** Returns the exit status. */
-    int report(String answer, ClusterFile cluster) {
-      spec.commandLine().getOut().println(answer);
-      return ExitStatus.OK;
-    }
+    abstract int report(T answer, ClusterFile cluster);
 
     @Override
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.readOrLastGood();
       try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
-        return report(ask(new OriginClient(cluster, client), client).strip(), cluster);
+        return report(ask(new OriginClient(cluster, client), client), cluster);
       }
     }
   }
 
+  private record Listed(String showing, Instant starts, int lobbyS, String show) {}
+
+  abstract static class Lister extends Action<List<Showing>> {
+    @Override
+    int report(List<Showing> showings, ClusterFile cluster) {
+      Table table = new Table("SHOWING", "STARTS", "LOBBY", "SHOW");
+      showings.forEach(
+          it -> table.row(it.name(), it.start().toString(), it.lobbyS() + " s", it.show()));
+      output.print(
+          showings.stream()
+              .map(it -> new Listed(it.name(), it.start(), it.lobbyS(), it.show()))
+              .toList(),
+          table.listing());
+      return ExitStatus.OK;
+    }
+  }
+
   @Command(name = "schedule", description = "Schedules a showing. Sites fetch its show beforehand.")
-  static final class Schedule extends Action {
+  static final class Schedule extends Lister {
     @Parameters(index = "1", paramLabel = "SHOW", description = "A show's id, or its title.")
     private String show;
 
@@ -97,7 +114,7 @@ public final class ShowingCommand {
     private boolean unlisted;
 
     @Override
-    String ask(OriginClient origins, OperatorClient client) throws IOException {
+    List<Showing> ask(OriginClient origins, OperatorClient client) throws IOException {
       if ((at == null) == (inS == null)) {
         throw new BadInputException("give either --at or --in-s");
       }
@@ -118,24 +135,24 @@ public final class ShowingCommand {
               "schedule the showing",
               OriginClient.unknown(show),
               id -> client.post(id, path, plan, Showing.class));
-      return table(List.of(scheduled));
+      return List.of(scheduled);
     }
   }
 
   @Command(name = "list", description = "Lists the showings that are not private.")
-  static final class Listing extends Action {
+  static final class Listing extends Lister {
     @Override
-    String ask(OriginClient origins, OperatorClient client) throws IOException {
+    List<Showing> ask(OriginClient origins, OperatorClient client) throws IOException {
       Showing[] all =
           NodePoll.any(
               origins.cluster().origins(),
               id -> client.get(id, ShowingOffice.PATH, Showing[].class));
-      return table(List.of(all));
+      return List.of(all);
     }
   }
 
   @Command(name = "cancel", description = "Cancels a showing, which ends its tickets and viewings.")
-  static final class Cancel extends Action {
+  static final class Cancel extends Action<String> {
     @Parameters(index = "1", paramLabel = "NAME", description = "The showing's name.")
     private String name;
 
@@ -168,7 +185,7 @@ public final class ShowingCommand {
             new AccessClient.Delivery(
                 0, List.of(), List.of("any node: " + Causes.describe(e)), List.of());
       }
-      return AccessReport.print(delivery, answer, spec.commandLine());
+      return AccessReport.print(delivery, answer, spec.commandLine(), output);
     }
   }
 
@@ -186,12 +203,5 @@ public final class ShowingCommand {
     } catch (IOException e) {
       throw new Outcome.Unknown(Causes.describe(e)).failure();
     }
-  }
-
-  private static String table(List<Showing> showings) {
-    Table table = new Table("SHOWING", "STARTS", "LOBBY", "SHOW");
-    showings.forEach(
-        it -> table.row(it.name(), it.start().toString(), it.lobbyS() + " s", it.show()));
-    return table.listing();
   }
 }

@@ -3,6 +3,7 @@ package com.lumendome.cli.cluster;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.LostChanges;
@@ -10,8 +11,8 @@ import com.lumendome.control.client.ControlClient;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -95,22 +96,22 @@ public final class ControlCommand {
     @Option(names = "--dismiss", description = "Take them off the list, which ends the warning.")
     private boolean dismiss;
 
-    @Spec private CommandSpec spec;
+    @Mixin private JsonOption output;
 
     @Override
     public Integer call() {
-      PrintWriter out = spec.commandLine().getOut();
       try (ControlClient log = new ControlClient(clusterFile.read())) {
         List<String> lost = log.view(LostChanges.KIND).part(LostChanges.KIND).all();
-        lost.forEach(out::println);
+        List<String> lines = new ArrayList<>(lost);
         if (lost.isEmpty()) {
-          out.println("No lost change waits for your word.");
+          lines.add("No lost change waits for your word.");
         } else if (dismiss) {
           lost.forEach(text -> LostChanges.dismiss(log, text).join().orThrow());
-          out.println("Dismissed: " + lost.size() + ".");
+          lines.add("Dismissed: " + lost.size() + ".");
         } else {
-          out.println("Repeat those that you still want, and then run this with --dismiss.");
+          lines.add("Repeat those that you still want, and then run this with --dismiss.");
         }
+        output.print(lost, String.join("\n", lines));
       }
       return ExitStatus.OK;
     }

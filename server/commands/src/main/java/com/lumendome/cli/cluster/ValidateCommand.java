@@ -2,6 +2,7 @@ package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteSpec;
@@ -15,7 +16,6 @@ import com.lumendome.media.Excerpt;
 import com.lumendome.node.ops.Table;
 import com.lumendome.routing.AddressRanges;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -41,10 +41,16 @@ import picocli.CommandLine.Spec;
         "Checks a cluster file and its keys before they are rolled out. It needs no node.")
 public final class ValidateCommand implements Callable<Integer> {
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
 
   @Spec private CommandSpec spec;
 
   private final Set<String> mistakes = new LinkedHashSet<>();
+
+  private record Site(String site, int viewers, int atMost, long diskMinutes, List<String> notes) {}
+
+  private record Findings(
+      boolean valid, String settings, List<Site> sites, List<String> notes, Set<String> mistakes) {}
 
   private interface Check {
     void run() throws IOException;
@@ -65,17 +71,32 @@ public final class ValidateCommand implements Callable<Integer> {
         check(() -> keys.check(member));
       }
     }
-    PrintWriter out = spec.commandLine().getOut();
-    out.print(sites(cluster).listing());
-    describeMirror(cluster).ifPresent(out::println);
-    SharedFates.of(cluster).forEach(fate -> out.println("WARNING: " + fate));
+    List<String> notes = new ArrayList<>();
+    describeMirror(cluster).ifPresent(notes::add);
+    SharedFates.of(cluster).forEach(fate -> notes.add("WARNING: " + fate));
     mistakes.forEach(
         mistake -> spec.commandLine().getErr().println("lumen: " + Excerpt.of(mistake)));
-    out.println(
-        mistakes.isEmpty()
-            ? "The file can be rolled out. Its settings are " + cluster.settingsDigest() + "."
-            : "Do not roll the file out yet.");
+    Findings found =
+        new Findings(mistakes.isEmpty(), cluster.settingsDigest(), sites(cluster), notes, mistakes);
+    output.print(found, text(found));
     return mistakes.isEmpty() ? ExitStatus.OK : ExitStatus.BAD_INPUT;
+  }
+
+  private static String text(Findings found) {
+    Table table = new Table("SITE", "VIEWERS", "AT MOST", "DISK HOLDS", "NOTES");
+    for (Site site : found.sites) {
+      table.row(
+          site.site,
+          String.valueOf(site.viewers),
+          String.valueOf(site.atMost),
+          site.diskMinutes + " min",
+          String.join("; ", site.notes));
+    }
+    return table.listing()
+        + found.notes.stream().map(note -> note + "\n").collect(Collectors.joining())
+        + (found.valid
+            ? "The file can be rolled out. Its settings are " + found.settings + "."
+            : "Do not roll the file out yet.");
   }
 
   private void check(Check check) throws IOException {
@@ -108,10 +129,10 @@ public final class ValidateCommand implements Callable<Integer> {
                     site.id()));
   }
 
-  private static Table sites(ClusterFile cluster) {
+  private static List<Site> sites(ClusterFile cluster) {
     Map<String, SiteSpec> byId =
         cluster.wholeSites().stream().collect(Collectors.toMap(SiteSpec::id, site -> site));
-    Table table = new Table("SITE", "VIEWERS", "AT MOST", "DISK HOLDS", "NOTES");
+    List<Site> sites = new ArrayList<>();
     for (SiteSpec site : cluster.wholeSites()) {
       List<SiteSpec> neighbors =
           site.neighbors().stream().map(id -> Objects.requireNonNull(byId.get(id))).toList();
@@ -122,27 +143,23 @@ public final class ValidateCommand implements Callable<Integer> {
       List<String> edges = site.machines().ids();
       long diskMb = edges.stream().mapToLong(id -> cluster.site(id).cacheDiskMb()).sum();
       double minutes = (diskMb << 20) / cluster.bitratesAt(edges.getFirst()).segmentBytes() / 60;
-      table.row(
-          site.id(),
-          String.valueOf(site.viewers()),
-          mostViewers(cluster, edges),
-          (long) minutes + " min",
-          String.join("; ", notes));
+      sites.add(
+          new Site(site.id(), site.viewers(), mostViewers(cluster, edges), (long) minutes, notes));
     }
-    return table;
+    return sites;
   }
 
   /** Of the usual show, and so few that the site can serve them after losing any one machine. */
-  private static String mostViewers(ClusterFile cluster, List<String> edges) {
+  private static int mostViewers(ClusterFile cluster, List<String> edges) {
     boolean besideOthers = cluster.sites().size() > edges.size();
     try {
       ToIntFunction<String> most =
           id ->
               Thresholds.of(MachineShare.of(cluster, id))
                   .mostViewers(cluster.bitratesAt(id), besideOthers);
-      return String.valueOf(edges.stream().mapToInt(most).sum());
+      return edges.stream().mapToInt(most).sum();
     } catch (BadInputException isAmongTheMistakes) {
-      return "0";
+      return 0;
     }
   }
 

@@ -3,11 +3,11 @@ package com.lumendome.cli.shows;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.transport.client.NodePoll;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import picocli.CommandLine;
 
 /**
  * What became of a show's interrupted publishes, on this machine and on the origins'.
@@ -36,10 +36,9 @@ record DiscardedDrafts(List<String> folders, List<String> failures) {
     return folders.isEmpty() && failures.isEmpty();
   }
 
-  void print(CommandLine command) {
-    folders.forEach(at -> command.getOut().println("Deleted its unfinished copy in " + at + "."));
-    failures.forEach(
-        why -> command.getErr().println("lumen: an unfinished copy may be left in " + why));
+  void print(PrintWriter out, PrintWriter err) {
+    folders.forEach(at -> out.println("Deleted its unfinished copy in " + at + "."));
+    failures.forEach(why -> err.println("lumen: an unfinished copy may be left in " + why));
   }
 
   private void add(LocalLeftovers.Search search, String whose) {

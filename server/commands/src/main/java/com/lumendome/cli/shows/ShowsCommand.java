@@ -2,6 +2,7 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.node.ops.Table;
 import com.lumendome.origin.OriginClient;
@@ -13,7 +14,9 @@ import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -25,12 +28,17 @@ import picocli.CommandLine.Spec;
 @Command(name = "shows", description = "Lists the shows that origins serve, the newest first.")
 public final class ShowsCommand implements Callable<Integer> {
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
 
   @Spec private CommandSpec spec;
+
+  private record Listed(
+      String title, int seconds, Instant published, List<String> origins, String id) {}
 
   @Override
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.readOrLastGood();
+    List<Listed> listed = new ArrayList<>();
     Table table = new Table("TITLE", "SECONDS", "PUBLISHED", "ORIGINS", "ID");
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(5))) {
       OriginClient origins = new OriginClient(cluster, client);
@@ -73,6 +81,9 @@ public final class ShowsCommand implements Callable<Integer> {
       }
       for (OriginClient.Holding holding : holdings.shows()) {
         FolderStorage.Show show = holding.show();
+        listed.add(
+            new Listed(
+                show.title(), show.seconds(), show.published(), holding.origins(), show.id()));
         table.row(
             show.title(),
             String.valueOf(show.seconds()),
@@ -81,7 +92,7 @@ public final class ShowsCommand implements Callable<Integer> {
             show.id().toString());
       }
     }
-    table.listing().lines().forEach(spec.commandLine().getOut()::println);
+    output.print(listed, table.listing());
     return ExitStatus.OK;
   }
 

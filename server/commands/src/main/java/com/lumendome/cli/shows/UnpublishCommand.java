@@ -3,6 +3,7 @@ package com.lumendome.cli.shows;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.origin.OriginClient;
@@ -47,6 +48,7 @@ public final class UnpublishCommand implements Callable<Integer> {
   private static final Duration REMOVAL_TIMEOUT = Duration.ofSeconds(15);
 
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
 
   @Parameters(
       index = "1",
@@ -94,7 +96,7 @@ public final class UnpublishCommand implements Callable<Integer> {
           throw new IOException("no version of this title was found, but " + doubts.getFirst());
         }
       } finally {
-        drafts.join().print(spec.commandLine());
+        drafts.join().print(output.words(), spec.commandLine().getErr());
       }
       return drafts.join().failures().isEmpty() ? status : ExitStatus.FAILED;
     }
@@ -150,7 +152,7 @@ public final class UnpublishCommand implements Callable<Integer> {
       lines.add("Caches under show_urls keep their copies until those expire, or you purge them.");
     }
     lines.add("Connections ended: " + delivery.connectionsEnded() + ".");
-    int status = AccessReport.print(delivery, String.join("\n", lines), spec.commandLine());
+    int status = AccessReport.print(delivery, String.join("\n", lines), spec.commandLine(), output);
     List<String> doubts =
         new ArrayList<>(
             ids.contains(show.toLowerCase(Locale.ROOT))

@@ -2,6 +2,7 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -55,6 +56,7 @@ public final class WarmCommand implements Callable<Integer> {
   private static final Duration FORECAST_WAIT = Duration.ofSeconds(5);
 
   @Mixin private ClusterArgument clusterFile;
+  @Mixin private JsonOption output;
 
   @Parameters(
       index = "1",
@@ -100,6 +102,8 @@ public final class WarmCommand implements Callable<Integer> {
 
   @Spec private CommandSpec spec;
 
+  private record Listed(String site, String title, long percent, String state, String id) {}
+
   @Override
   public Integer call() throws IOException {
     checkOptions();
@@ -141,6 +145,9 @@ public final class WarmCommand implements Callable<Integer> {
     boolean shapesOrder = at != null || by != null || mbps != null || noWait;
     if (show == null && (shapesOrder || cancel)) {
       throw new BadInputException("name the show; the list takes no such option");
+    }
+    if (show != null && output.isSet()) {
+      throw new BadInputException("--json is for the list; name no show");
     }
     if (cancel && (shapesOrder || replace || !only.isEmpty())) {
       throw new BadInputException("--cancel takes only the show");
@@ -247,18 +254,21 @@ public final class WarmCommand implements Callable<Integer> {
 
   private int list(OperatorClient client, List<Member> sites) {
     Table table = new Table("SITE", "TITLE", "ON DISK", "STATE", "ID");
+    List<Listed> listed = new ArrayList<>();
     List<String> unmet = new ArrayList<>();
     List<NodePoll.Answer<WarmProgress[]>> answers =
         NodePoll.ask(sites, site -> client.get(site, WarmProgress.PATH, WarmProgress[].class));
     for (NodePoll.Answer<WarmProgress[]> answer : answers) {
       for (WarmProgress held : Objects.requireNonNullElse(answer.value(), new WarmProgress[0])) {
         table.row(answer.node().id(), held.title(), held.percent() + "%", state(held), held.id());
+        listed.add(
+            new Listed(answer.node().id(), held.title(), held.percent(), state(held), held.id()));
         if (held.lacksRoom()) {
           unmet.add(answer.node().id() + " cannot warm " + held.title() + ": " + held.hindrance());
         }
       }
     }
-    table.listing().lines().forEach(this::say);
+    output.print(listed, table.listing());
     complain(unmet);
     return printFailures(answers) == 0 && unmet.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
   }

@@ -2,6 +2,7 @@ package com.lumendome.cli.traces;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.cli.common.Progress;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.traces.operator.Backup;
@@ -12,18 +13,15 @@ import java.time.Instant;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 /** {@code lumen traces backup}. */
 @Command(
     name = "backup",
     description = "Copies every saved trace, and the deletes, while the stores run.")
 final class TracesBackupCommand implements Callable<Integer> {
-  @Spec CommandSpec spec;
-
   @Mixin ClusterArgument clusterFile;
+  @Mixin JsonOption output;
 
   @Option(
       names = "--out",
@@ -40,9 +38,8 @@ final class TracesBackupCommand implements Callable<Integer> {
         Progress progress = new Progress("Chunks")) {
       made = Backup.write(client, Instant.now(), out, chunks -> progress.show(chunks, -1));
     }
-    spec.commandLine()
-        .getOut()
-        .printf("Wrote %d chunks and %d deletes to %s%n", made.chunks(), made.deletes(), out);
+    output.print(
+        made, "Wrote %d chunks and %d deletes to %s".formatted(made.chunks(), made.deletes(), out));
     return ExitStatus.OK;
   }
 }

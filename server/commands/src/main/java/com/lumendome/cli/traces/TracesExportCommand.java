@@ -2,6 +2,7 @@ package com.lumendome.cli.traces;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.traces.operator.Export;
 import com.lumendome.traces.operator.TraceClient;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class TracesExportCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
 
   @Mixin ClusterArgument clusterFile;
+  @Mixin JsonOption output;
 
   @Option(
       names = "--out",
@@ -36,9 +38,9 @@ final class TracesExportCommand implements Callable<Integer> {
         new TraceClient(clusterFile.readCommitted().orRefuse("nothing was exported"))) {
       export = Export.write(client.readAll(), out);
     }
-    spec.commandLine()
-        .getOut()
-        .printf("Wrote %d traces (%d chunks) to %s%n", export.viewings(), export.chunks(), out);
+    output.print(
+        export,
+        "Wrote %d traces (%d chunks) to %s".formatted(export.viewings(), export.chunks(), out));
     for (String gap : export.gaps()) {
       spec.commandLine().getErr().println("lumen: the export may be incomplete: " + gap);
     }

@@ -168,7 +168,7 @@ final class ViewingTables {
           seconds(it.bsda()),
           it.lastStall() == null ? "-" : time(it.lastStall()),
           cell("%.1f dB", it.qualityDb()),
- blur(it),
+          blur(it),
           cell("%d", it.moves()),
           cell("%.1f Mbps", it.mtp() == null ? null : it.mtp() / 1e3),
           size(it.bytes()),

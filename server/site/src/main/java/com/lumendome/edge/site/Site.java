@@ -1,12 +1,12 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.NetworkRate;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.SiteMeter;
 import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.edge.site.link.ViewerLink;

@@ -1,6 +1,5 @@
 package com.lumendome.edge.viewings;
 
-import java.util.Map;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
 import io.micrometer.core.instrument.Counter;
@@ -9,6 +8,7 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
@@ -58,7 +58,8 @@ final class ExperienceMeters {
     quality.increment(stretch.dbMs() / 1e3);
   }
 
-  ExperienceTotals totals(ExperienceMeters uncertain, long rescues, Map<String, Double> blurredSeconds) {
+  ExperienceTotals totals(
+      ExperienceMeters uncertain, long rescues, Map<String, Double> blurredSeconds) {
     return new ExperienceTotals(
         startup.count(),
         startup.totalTime(TimeUnit.SECONDS),
@@ -70,7 +71,8 @@ final class ExperienceMeters {
         quality.count(),
         (long) uncertain.stalls.count(),
         uncertain.stalled.count(),
-        rescues, blurredSeconds);
+        rescues,
+        blurredSeconds);
   }
 
   long usedAtUs() {

@@ -1,10 +1,10 @@
 package com.lumendome.edge.viewings;
 
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallHistory;
 import com.lumendome.edge.viewings.archive.Stretch;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
@@ -208,7 +208,8 @@ final class OpenViewing {
         stalls.list(),
         trouble,
         Objects.toString(key.sold(), null),
- tally.blurredMs(), tally.played());
+        tally.blurredMs(),
+        tally.played());
   }
 
   private void takeFrom(ViewingTap connected) {

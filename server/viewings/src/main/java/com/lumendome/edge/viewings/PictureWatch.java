@@ -5,7 +5,7 @@ import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.ViewerMessage.Bid;
-import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -24,9 +24,7 @@ final class PictureWatch {
   /** Bids may bunch on their way, but a playhead that gains more than this has skipped. */
   private static final int SLACK_MS = 2_000;
 
-  private static final PictureLimit[] LIMITS = PictureLimit.values();
-
-  private final long[] limitedMs = new long[LIMITS.length];
+  private final Map<PictureLimit, Long> limitedMs = new EnumMap<>(PictureLimit.class);
   private ViewingTally earlier = ViewingTally.NOTHING;
   private Playhead last;
   private long lastUs;
@@ -50,7 +48,7 @@ final class PictureWatch {
       earlier = take();
       fromMs = next.positionMs();
     } else if (!next.paused()) {
-      limitedMs[limit(bid, ofSite).ordinal()] += Math.min(movedMs, sinceUs / 1_000);
+      limitedMs.merge(limit(bid, ofSite), Math.min(movedMs, sinceUs / 1_000), Long::sum);
     }
     last = next;
     lastUs = nowUs;
@@ -60,14 +58,13 @@ final class PictureWatch {
   /** What has happened since the last call. */
   ViewingTally take() {
     Map<String, Long> blurred = new TreeMap<>();
-    for (PictureLimit limit : LIMITS) {
-      if (limit != PictureLimit.NONE && limitedMs[limit.ordinal()] > 0) {
-        blurred.put(limit.word(), limitedMs[limit.ordinal()]);
-      }
-    }
+    limitedMs.remove(PictureLimit.NONE);
+    limitedMs.forEach((limit, ms) -> blurred.put(limit.word(), ms));
+    blurred.values().removeIf(ms -> ms == 0);
     ViewingTally.Part part = new ViewingTally.Part(seconds(fromMs), seconds(last.positionMs()));
-    ViewingTally all = earlier.plus(new ViewingTally(blurred, part.seconds() > 0 ? List.of(part) : List.of()));
-    Arrays.fill(limitedMs, 0);
+    ViewingTally all =
+        earlier.plus(new ViewingTally(blurred, part.seconds() > 0 ? List.of(part) : List.of()));
+    limitedMs.clear();
     earlier = ViewingTally.NOTHING;
     fromMs = last.positionMs();
     return all;

@@ -1,7 +1,6 @@
 package com.lumendome.edge.viewings;
 
 import com.lumendome.edge.site.link.PictureLimit;
-import java.util.TreeMap;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -12,6 +11,7 @@ import io.micrometer.core.instrument.Tags;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
@@ -69,7 +69,8 @@ final class ViewingMeters {
   }
 
   void addBlur(Map<String, Long> msByCause) {
-    msByCause.forEach((cause, ms) -> Objects.requireNonNull(blurred.get(cause)).increment(ms / 1e3));
+    msByCause.forEach(
+        (cause, ms) -> Objects.requireNonNull(blurred.get(cause)).increment(ms / 1e3));
   }
 
   void addUncertain(Stretch stretch) {

@@ -1,11 +1,10 @@
 package com.lumendome.edge.viewings;
 
 import com.lumendome.edge.site.link.PictureLimit;
-import com.lumendome.edge.viewings.archive.ViewingTally;
-import java.util.function.Supplier;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallCause;
 import com.lumendome.edge.viewings.archive.Stretch;
+import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package com.lumendome.edge.viewings;
 
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.edge.cache.machine.port.BaseSupply;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.viewings.archive.FoundViewings;
-import com.lumendome.edge.viewings.archive.ViewingTally.Part;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.edge.viewings.archive.ViewingTally.Part;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -98,11 +98,16 @@ class PictureWatchTest {
 
   private Viewings open(String id) {
     return new Viewings(
-        id, _ -> "Encore", () -> Instant.ofEpochMilli(nowUs / 1_000), () -> nowUs, new SimpleMeterRegistry());
+        id,
+        _ -> "Encore",
+        () -> Instant.ofEpochMilli(nowUs / 1_000),
+        () -> nowUs,
+        new SimpleMeterRegistry());
   }
 
   private ViewingTap connect() {
-    Hello hello = new Hello(1, 1, Hello.Need.NEWCOMER, 10, playhead(), LINK, Set.of(Ability.REPORT));
+    Hello hello =
+        new Hello(1, 1, Hello.Need.NEWCOMER, 10, playhead(), LINK, Set.of(Ability.REPORT));
     ViewingTap opened = site.tap("ann", Digest.ZERO, hello);
     opened.countBytesWith(() -> written);
     opened.explainBlurWith(() -> ofSite);

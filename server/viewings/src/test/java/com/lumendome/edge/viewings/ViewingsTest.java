@@ -1,6 +1,5 @@
 package com.lumendome.edge.viewings;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
@@ -45,6 +44,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -78,7 +78,8 @@ class ViewingsTest {
     tap.closed();
 
     assertThat(site.totals())
-        .isEqualTo(new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20, 0, 0, 0, Map.of()));
+        .isEqualTo(
+            new ExperienceTotals(0, 0, 21, 1, 9, 0, 30, 21 * 40 + 9 * 20, 0, 0, 0, Map.of()));
     assertThat(registry.get("lumen.show.stalls").tag("title", "Encore").counter().count()).isOne();
     assertThat(site.takeEnded())
         .extracting("viewer", "sid", "msd", "playedMs", "bsa", "bsda", "qualityDb", "mtp", "end")
@@ -477,7 +478,8 @@ class ViewingsTest {
     arrivals.settle();
 
     assertThat(registry.counter("lumen.site.uncertain.played.seconds").count()).isEqualTo(10);
-    assertThat(site.totals()).isEqualTo(new ExperienceTotals(0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, Map.of()));
+    assertThat(site.totals())
+        .isEqualTo(new ExperienceTotals(0, 0, 0, 0, 0, 0, 0, 0, 1, 3, 0, Map.of()));
   }
 
   @Test

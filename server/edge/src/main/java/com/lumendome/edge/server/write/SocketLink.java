@@ -1,10 +1,10 @@
 package com.lumendome.edge.server.write;
 
-import com.lumendome.edge.site.link.PictureLimit;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;

@@ -16,7 +16,9 @@ public enum PictureLimit {
   /** The edge lacks the CPU to fill its link. */
   CPU,
 
-  /** The site may not grant to the viewer: it lacks its seat, or took it for the base layer alone. */
+  /**
+   * The site may not grant to the viewer: it lacks its seat, or took it for the base layer alone.
+   */
   SEAT,
 
   /** The player asks for only part of its view, or not for the top level. */

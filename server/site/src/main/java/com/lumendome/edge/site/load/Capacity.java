@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.load;
 
-import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.TickLength;
 
 /**

@@ -1,10 +1,10 @@
 package com.lumendome.edge.site.session;
 
-import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.LinkSlice;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.TokenBucket;
 import com.lumendome.edge.site.link.ViewerLink;
 import com.lumendome.edge.site.link.ViewerPath;

@@ -24,4 +24,4 @@ public record ExperienceTotals(
     long uncertainStalls,
     double uncertainStalledSeconds,
     long rescues,
- Map<String, Double> blurredSeconds) {}
+    Map<String, Double> blurredSeconds) {}

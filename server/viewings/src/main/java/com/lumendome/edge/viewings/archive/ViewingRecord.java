@@ -1,6 +1,5 @@
 package com.lumendome.edge.viewings.archive;
 
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -8,6 +7,7 @@ import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * @param bytes of the messages that this site has sent the viewer since then
  * @param stalls those that this site has heard of
  * @param trouble what was wrong when a connection last ended badly here
- * @param sold the show in the ticket, if {@code cid} is its twin. It and the rest are absent before release 0.7.0
+ * @param sold the show in the ticket, if {@code cid} is its twin. It and the rest are absent before
+ *     release 0.7.0
  * @param blurredMs as in {@link ViewingTally}, and so is {@code played}
  */
 public record ViewingRecord(
@@ -70,8 +71,10 @@ public record ViewingRecord(
         List<RecordedStall> stalls,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Trouble trouble,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String sold,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL) Map<String, Long> blurredMs,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL) List<ViewingTally.Part> played) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+        Map<String, Long> blurredMs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+        List<ViewingTally.Part> played) {
   public static final String FIRST = "first";
   public static final String LATER = "later";
 
@@ -145,7 +148,9 @@ public record ViewingRecord(
         bytesOf(lines),
         StallHistory.of(lines, this, troubles),
         trouble,
-        sold, tally.blurredMs(), tally.played());
+        sold,
+        tally.blurredMs(),
+        tally.played());
   }
 
   /** Null if none of them has a count. */
@@ -162,7 +167,8 @@ public record ViewingRecord(
     boolean follows = part.started >= ts;
     ViewingRecord last = follows ? part : this;
     ViewingTally tally = tallyOf(List.of(this, part));
-    int playedInAll = Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
+    int playedInAll =
+        Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
     int refused = part.site.equals(site) ? refusals + part.refusals : last.refusals;
     return new ViewingRecord(
         last.ts,
@@ -190,6 +196,8 @@ public record ViewingRecord(
         bytesOf(List.of(this, part)),
         stalls,
         trouble,
-        sold, tally.blurredMs(), tally.played());
+        sold,
+        tally.blurredMs(),
+        tally.played());
   }
 }

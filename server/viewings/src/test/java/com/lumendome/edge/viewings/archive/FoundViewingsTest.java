@@ -1,6 +1,5 @@
 package com.lumendome.edge.viewings.archive;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.config.ClusterFile;
@@ -14,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +82,8 @@ class FoundViewingsTest {
         bytes,
         List.of(),
         null,
-        null, Map.of(), List.of());
+        null,
+        Map.of(),
+        List.of());
   }
 }
