@@ -148,6 +148,13 @@ public final class SegmentIndex {
     return new SegmentIndex(ends, psnrsCentiDb, seals, place.slice());
   }
 
+  /** The same segment with another base layer, given tile by tile. */
+  public SegmentIndex withBase(List<Entry> base) {
+    ByteBuffer bytes = ByteBuffer.wrap(encode());
+    base.forEach(entry -> put(entry, bytes));
+    return decode(ByteBuffer.wrap(bytes.array()));
+  }
+
   public byte[] encode() {
     ByteBuffer out = ByteBuffer.allocate(BYTES);
     for (int i = 0; i < ENTRIES; i++) {
@@ -163,11 +170,13 @@ public final class SegmentIndex {
     }
     ByteBuffer out = ByteBuffer.allocate(BYTES);
     for (Entry entry : entries) {
-      entry
-          .digest()
-          .write(out.putInt(entry.size()).putChar((char) Math.round(entry.psnrDb() * 100)));
+      put(entry, out);
     }
     return ByteBuffer.wrap(out.array());
+  }
+
+  private static void put(Entry entry, ByteBuffer out) {
+    entry.digest().write(out.putInt(entry.size()).putChar((char) Math.round(entry.psnrDb() * 100)));
   }
 
   public int size(int tile, int level) {

@@ -20,6 +20,7 @@ import com.lumendome.cli.nodes.DashboardCommand;
 import com.lumendome.cli.nodes.EdgeCommand;
 import com.lumendome.cli.nodes.OriginCommand;
 import com.lumendome.cli.nodes.RegistrarCommand;
+import com.lumendome.cli.shows.AboutCommand;
 import com.lumendome.cli.shows.PlanCommand;
 import com.lumendome.cli.shows.PublishCommand;
 import com.lumendome.cli.shows.ShowsCommand;
@@ -66,6 +67,7 @@ public final class Lumen {
           ViewingsCommand.class,
           PublishCommand.class,
           ShowsCommand.class,
+          AboutCommand.class,
           TicketCommand.class,
           RouteCommand.class,
           ShowingCommand.class,

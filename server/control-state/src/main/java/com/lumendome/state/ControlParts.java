@@ -5,6 +5,7 @@ import com.lumendome.control.PartKind;
 import com.lumendome.control.history.MemberDisks;
 import com.lumendome.state.access.AccessState;
 import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.state.catalogue.Showings;
 import com.lumendome.state.erasures.Erasures;
 import com.lumendome.state.map.MapState;
@@ -20,6 +21,7 @@ public final class ControlParts {
         AccessState.KIND,
         ShowCatalogue.KIND,
         Showings.KIND,
+        ShowNotes.KIND,
         PlacementState.KIND,
         MapState.KIND,
         Erasures.KIND,

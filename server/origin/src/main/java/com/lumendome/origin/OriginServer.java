@@ -7,6 +7,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.node.Node;
 import com.lumendome.node.door.FrontDoor;
+import com.lumendome.origin.about.AboutOffice;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.origin.publishing.Unpublisher;
 import com.lumendome.origin.sales.ShowingOffice;
@@ -167,6 +168,7 @@ public final class OriginServer {
     node.loop().start(door.gossip(), GOSSIP_TICK_US);
     new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());
     TicketOffice.install(node, access, door, shows);
+    new AboutOffice(node, access, shows, server.threads).install();
     BundleRoute.addTo(node.routes());
     String show = SHOWS_PATH + "/{show}";
     node.routes()

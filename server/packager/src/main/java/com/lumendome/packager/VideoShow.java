@@ -1,6 +1,5 @@
 package com.lumendome.packager;
 
-import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.LEVELS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,12 +8,10 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
-import com.lumendome.media.SegmentIndex;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.origin.publishing.ShowDraft;
 import com.lumendome.origin.publishing.ShowMaker;
-import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.encode.ClipEncoder;
 import com.lumendome.packager.encode.EncodingPool;
@@ -22,6 +19,7 @@ import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.encode.StoredBase;
+import com.lumendome.packager.encode.StoredSizes;
 import com.lumendome.packager.encode.VideoEncoding;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.source.FileStamp;
@@ -35,13 +33,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -64,8 +59,6 @@ public final class VideoShow implements ShowMaker {
   private final LadderCalibration ladder;
   private Consumer<String> warnings;
   private @Nullable FilmCoding film;
-
-  private record SegmentSizes(Digest digest, List<Integer> packBytes) {}
 
   /** Of the whole video. Refuses a file that cannot be published, with its name and the cause. */
   public VideoShow(String title, Path file, Consumer<String> warnings) throws IOException {
@@ -294,32 +287,18 @@ public final class VideoShow implements ShowMaker {
 
   @Override
   public Catalog catalog(ShowFolder folder, int segments) throws IOException {
-    List<SegmentSizes> sizes =
-        EachSegment.map(
-            segments,
-            _ -> {},
-            segment -> {
-              SegmentIndex index = folder.readIndex(segment);
-              return new SegmentSizes(
-                  index.digest(), IntStream.range(0, LEVELS).mapToObj(index::packBytes).toList());
-            });
-    VideoFormat format = format(sizes.stream().map(SegmentSizes::packBytes).toList());
+    StoredSizes sizes = StoredSizes.read(folder, segments);
+    VideoFormat format = format(sizes.packBytes());
     if (VideoEncoding.hasGops(encoder, ladder)) {
       StoredBase base = StoredBase.read(folder, segments, video.frameRate());
       format = format.withBaseWidth(base.width()).with(base.gops());
     }
-    return Catalog.of(title, format, sizes.stream().map(SegmentSizes::digest).toList());
+    return Catalog.of(title, format, sizes.digests());
   }
 
   /** Of a show whose packs have these sizes, by segment and level. */
   public VideoFormat format(List<List<Integer>> packBytes) {
-    IntFunction<IntSummaryStatistics> ofLevel =
-        level -> packBytes.stream().mapToInt(packs -> packs.get(level)).summaryStatistics();
-    List<Integer> means =
-        IntStream.range(0, LEVELS)
-            .mapToObj(level -> kilobytes(ofLevel.apply(level).getAverage()))
-            .toList();
-    return format(means, kilobytes(ofLevel.apply(BASE_LEVEL).getMax()));
+    return format(StoredSizes.meanKilobytes(packBytes), StoredSizes.peakBaseKilobytes(packBytes));
   }
 
   public FilmFrames frames() {
@@ -336,9 +315,5 @@ public final class VideoShow implements ShowMaker {
             codec,
             video.picture().eyes())
         .with(VideoFormat.Feature.GROUP, encoder.group());
-  }
-
-  private static int kilobytes(double bytes) {
-    return (int) Math.ceil(bytes / 1e3);
   }
 }

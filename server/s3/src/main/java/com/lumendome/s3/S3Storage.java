@@ -195,6 +195,19 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
     put(path, bytes);
   }
 
+  /** Within the store, so that no byte travels. */
+  public void copy(String from, String to) throws IOException {
+    find(
+        from,
+        () ->
+            s3.copyObject(
+                r ->
+                    r.sourceBucket(bucket.name())
+                        .sourceKey(key(from))
+                        .destinationBucket(bucket.name())
+                        .destinationKey(key(to))));
+  }
+
   /** The version is null unless the bucket keeps them. */
   Stored put(String path, byte[] bytes) throws IOException {
     byte[] md5 = md5(bytes);

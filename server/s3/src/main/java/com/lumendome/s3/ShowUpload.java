@@ -11,21 +11,35 @@ import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntConsumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a show to a prefix of a bucket. It skips files that are there with the right bytes, so it
  * resumes and repairs. The manifest goes last, and origins offer nothing without one.
+ *
+ * @param inBucket names the file of the bucket to copy for each that the source lacks
  */
-public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
+public record ShowUpload(
+    StoredCopy source, S3Storage store, String folder, @Nullable UnaryOperator<String> inBucket) {
   /** Each holds one pack, of up to 10 MB, in memory. */
   private static final int SEGMENTS_AT_ONCE = 8;
+
+  /** These hold only a base layer, and wait for the store's own copying. */
+  private static final int COPIED_SEGMENTS_AT_ONCE = 64;
+
+  /** Of a source that has every file. */
+  public ShowUpload(StoredCopy source, S3Storage store, String folder) {
+    this(source, store, folder, null);
+  }
 
   /** The new copy, and counts of files. */
   public record Result(Copy copy, int sent, int alreadyThere) {}
@@ -42,7 +56,7 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
             .boxed()
             .gather(
                 Gatherers.mapConcurrent(
-                    SEGMENTS_AT_ONCE,
+                    inBucket == null ? SEGMENTS_AT_ONCE : COPIED_SEGMENTS_AT_ONCE,
                     s ->
                         SideBySide.unchecked(
                             files -> send(files, stored), StoredCopy.filesOf(s))))) {
@@ -81,7 +95,20 @@ public record ShowUpload(StoredCopy source, S3Storage store, String folder) {
   private int send(List<String> files, Map<String, String> stored) throws IOException {
     int sent = 0;
     for (String file : files) {
-      byte[] bytes = source.storage().read(source.folder() + "/" + file);
+      byte[] bytes;
+      try {
+        bytes = source.read(file);
+      } catch (NoSuchFileException e) {
+        if (inBucket == null) {
+          throw e;
+        }
+        // A correction that changes nothing gives its source again.
+        if (!inBucket.apply(file).equals(key(file))) {
+          store.copy(inBucket.apply(file), key(file));
+          sent++;
+        }
+        continue;
+      }
       String tag = stored.get(key(file));
       // A copy with either of these may be on sale, so this is a repair.
       boolean repairs =

@@ -1,6 +1,7 @@
 package com.lumendome.tickets;
 
 import com.lumendome.keys.Ticket;
+import com.lumendome.transport.http.HttpError;
 import java.time.Duration;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,10 @@ public final class Denial extends RuntimeException {
   /** Zero unless it is {@link Kind#EARLY}. */
   public Duration untilOpen() {
     return untilOpen;
+  }
+
+  public HttpError overHttp() {
+    return new HttpError(kind == Kind.SITE ? 503 : 403, String.valueOf(getMessage()));
   }
 
   public Kind kind() {

@@ -1,15 +1,12 @@
 package com.lumendome.system.video;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
+import com.lumendome.packager.correct.OggOpus;
 import com.lumendome.player.headset.MediaSample;
-import com.lumendome.player.headset.SegmentMedia;
 import com.lumendome.player.headset.VideoClip;
 import com.lumendome.system.cluster.Launched;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.nio.ShortBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,13 +37,8 @@ public record FfmpegDecoder(Path folder) {
 
   /** One channel, at 48 kHz. */
   ShortBuffer decode(List<MediaSample> packets) throws IOException, InterruptedException {
-    ByteArrayOutputStream ogg = new ByteArrayOutputStream();
-    ogg.writeBytes(page(0, bytes(SegmentMedia.soundHeader())));
-    ogg.writeBytes(page(1, "OpusTags\0\0\0\0\0\0\0\0".getBytes(US_ASCII)));
-    for (int i = 0; i < packets.size(); i++) {
-      ogg.writeBytes(page(2 + i, bytes(packets.get(i).bytes())));
-    }
-    Files.write(folder.resolve("sound.ogg"), ogg.toByteArray());
+    Files.write(
+        folder.resolve("sound.ogg"), OggOpus.of(packets.stream().map(MediaSample::bytes).toList()));
     return ByteBuffer.wrap(run("-xerror -i sound.ogg -ac 1 -f s16be")).asShortBuffer();
   }
 
@@ -56,27 +48,6 @@ public record FfmpegDecoder(Path folder) {
     Launched.start(new ProcessBuilder(command.split(" ", -1)).directory(folder.toFile()), folder)
         .exitsWith(0);
     return Files.readAllBytes(folder.resolve("decoded"));
-  }
-
-  /** An Ogg page of one packet, since ffmpeg reads no bare Opus. */
-  private static byte[] page(int number, byte[] packet) {
-    int laces = packet.length / 255 + 1;
-    ByteBuffer page =
-        ByteBuffer.allocate(27 + laces + packet.length).order(ByteOrder.LITTLE_ENDIAN);
-    page.put("OggS\0".getBytes(US_ASCII)).put((byte) (number == 0 ? 2 : 0));
-    page.putLong(960L * Math.max(0, number - 1)).putInt(1).putInt(number).putInt(0);
-    page.put((byte) laces);
-    for (int left = packet.length; left >= 0; left -= 255) {
-      page.put((byte) Math.min(left, 255));
-    }
-    int crc = 0;
-    for (byte each : page.put(packet).array()) {
-      crc ^= each << 24;
-      for (int bit = 0; bit < Byte.SIZE; bit++) {
-        crc = crc << 1 ^ (crc < 0 ? 0x04c11db7 : 0);
-      }
-    }
-    return page.putInt(22, crc).array();
   }
 
   private static byte[] bytes(ByteBuffer buffer) {

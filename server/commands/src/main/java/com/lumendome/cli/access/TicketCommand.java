@@ -88,6 +88,12 @@ public final class TicketCommand implements Callable<Integer> {
   private @Nullable Integer untilS;
 
   @Option(
+      names = "--song",
+      paramLabel = "TITLE",
+      description = "The one song of the set list that they cover.")
+  private @Nullable String song;
+
+  @Option(
       names = "--ends",
       paramLabel = "TIME",
       description = "When their viewings stop, such as 2027-03-08T00:00:00+01:00.")
@@ -122,6 +128,7 @@ public final class TicketCommand implements Callable<Integer> {
             orderNumber,
             fromS,
             untilS,
+            song,
             ends == null ? null : ends.toInstant(),
             countries);
     try (OperatorClient client = new OperatorClient(cluster, Privilege.TICKETS, TIMEOUT)) {

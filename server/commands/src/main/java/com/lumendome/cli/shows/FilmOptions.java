@@ -119,6 +119,9 @@ final class FilmOptions {
   private @Nullable Path partsFolder;
 
   void check(ParseResult given) {
+    if (given.hasMatchedOption("--from")) {
+      return;
+    }
     for (String name : NAMES) {
       boolean kept = name.equals("--av1-only") && given.hasMatchedOption("--keep");
       if (given.hasMatchedOption(name) && !given.hasMatchedOption("--video") && !kept) {

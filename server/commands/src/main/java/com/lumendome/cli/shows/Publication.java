@@ -4,11 +4,14 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.PartKind;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer.Sighting;
+import com.lumendome.origin.about.AboutDraft;
+import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.origin.publishing.EarlierEncoding;
 import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.FolderStorage;
@@ -17,6 +20,9 @@ import com.lumendome.origin.storage.LatestPublish;
 import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.origin.storage.UnfinishedShow;
+import com.lumendome.packager.about.Stills;
+import com.lumendome.packager.ffmpeg.Ffmpeg;
+import com.lumendome.state.catalogue.About;
 import com.lumendome.state.catalogue.Av1Rule;
 import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
@@ -24,6 +30,7 @@ import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.FilmCoding;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.tickets.AccessClient;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
@@ -70,15 +77,24 @@ final class Publication implements AutoCloseable {
 
   /** Empty if it cannot be asked. It throws during an upgrade, when nothing may be published. */
   Optional<ShowCatalogue> catalogue() {
+    return view(ShowCatalogue.KIND).map(it -> it.part(ShowCatalogue.KIND));
+  }
+
+  /** The same, with the shows' notes. */
+  Optional<ControlView> view() {
+    return view(ShowCatalogue.KIND, ShowNotes.KIND);
+  }
+
+  private Optional<ControlView> view(PartKind<?>... parts) {
     Optional<ControlView> view;
     try {
-      view = running().map(up -> up.log.view(ShowCatalogue.KIND));
+      view = running().map(up -> up.log.view(parts));
     } catch (LogUnavailableException e) {
       logFailure = String.valueOf(e.getMessage());
       return Optional.empty();
     }
     view.ifPresent(it -> it.requirePastGate("publishing"));
-    return view.map(it -> it.part(ShowCatalogue.KIND));
+    return view;
   }
 
   /** The prefix that a bucket must take this show under. */
@@ -160,6 +176,21 @@ final class Publication implements AutoCloseable {
     return running()
         .map(up -> up.origins.look(idOrTitle))
         .orElse(new OriginClient.Sightings(List.of(), Map.of()));
+  }
+
+  /** The same with notes, which origins find in the copy if the log does not get them from here. */
+  void commit(ShowStorage storage, Copy copy, AboutDraft draft) throws IOException {
+    StoredCopy stored = new StoredCopy(storage, copy.folder());
+    try {
+      Stills.addThumbnails(stored, draft);
+    } catch (Ffmpeg.Failure e) {
+      notes.accept("the show gets no thumbnails, since ffmpeg says: " + e.getMessage());
+    }
+    new AboutFolder(stored).publish(draft);
+    commit(storage, copy);
+    if (committed && !draft.about().equals(About.NONE)) {
+      var _ = ShowNotes.offer(clients.orElseThrow().log, copy.id(), draft.about()).join();
+    }
   }
 
   /** Puts a copy that this command has stored on sale, or leaves a request and says why. */

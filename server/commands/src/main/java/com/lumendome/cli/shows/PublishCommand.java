@@ -14,6 +14,8 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoCodec;
+import com.lumendome.origin.about.AboutDraft;
+import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.origin.publishing.EarlierEncoding;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.origin.publishing.Publisher;
@@ -28,6 +30,11 @@ import com.lumendome.packager.FilmPart;
 import com.lumendome.packager.JoinedShow;
 import com.lumendome.packager.PartStore;
 import com.lumendome.packager.VideoShow;
+import com.lumendome.packager.about.FilmNotes;
+import com.lumendome.packager.correct.Correction;
+import com.lumendome.packager.correct.Cut;
+import com.lumendome.packager.correct.NewSound;
+import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.s3.S3Storage;
 import com.lumendome.s3.ShowUpload;
 import com.lumendome.state.catalogue.Av1Rule;
@@ -38,11 +45,13 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,7 +63,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "publish",
-    description = "Writes a show, synthetic or from a video, and prints its id.")
+    description = "Writes a show, synthetic, from a video or from another show, and prints its id.")
 public final class PublishCommand implements Callable<Integer> {
   @Mixin private ClusterArgument clusterFile;
 
@@ -68,6 +77,8 @@ public final class PublishCommand implements Callable<Integer> {
   private @Nullable Path video;
 
   @Mixin private FilmOptions film;
+
+  @Mixin private CorrectionOptions correction;
 
   @Option(
       names = "--seconds",
@@ -105,6 +116,7 @@ public final class PublishCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    correction.check(spec.commandLine().getParseResult());
     film.check(spec.commandLine().getParseResult());
     PublishChecks.checkTitle(title, clusterFile::readAlone);
     Optional<FilmPart> part = film.part();
@@ -131,12 +143,21 @@ public final class PublishCommand implements Callable<Integer> {
         try (S3Storage store =
             S3Storage.patient(bucket.get(), new Keys(cluster.settings().keys()))) {
           copy =
-              keep ? keep(shows, store, publication) : makeAndUpload(cluster, store, publication);
+              keep
+                  ? keep(shows, store, publication)
+                  : correction.from != null
+                      ? correct(correction.from, cluster, store, publication)
+                      : makeAndUpload(cluster, store, publication);
         }
       } else {
         PublishChecks.checkOwner(shows);
         FolderStorage storage = new FolderStorage(shows);
-        copy = keep ? keep(shows, storage, publication) : make(cluster, storage, publication);
+        copy =
+            keep
+                ? keep(shows, storage, publication)
+                : correction.from != null
+                    ? correct(correction.from, cluster, storage, publication)
+                    : make(cluster, storage, publication);
       }
       mirrored = publication.isCommitted() && followMirror(cluster, copy.id());
       spec.commandLine().getOut().println(copy.id());
@@ -176,9 +197,66 @@ public final class PublishCommand implements Callable<Integer> {
         }
       }
     }
-    publication.commit(shows, copy);
+    publication.commit(shows, copy, notesOfFilm(copy));
     mendEarlierEncodings(maker, copy, shows, shows.path(), publication);
     return copy;
+  }
+
+  private AboutDraft notesOfFilm(Copy show) throws IOException {
+    AboutDraft draft = new AboutDraft();
+    if (video != null) {
+      new FilmNotes(video, show.seconds(), this::note).addTo(draft);
+    }
+    return draft;
+  }
+
+  /** Returns the show that is sold. Its twin follows, once all that could be refused has passed. */
+  private Copy correct(
+      String from, ClusterFile cluster, ShowStorage storage, Publication publication)
+      throws IOException {
+    CorrectedShow old = CorrectedShow.find(from, storage, publication);
+    int length = old.encodings().getFirst().manifest().segments();
+    Cut cut = correction.kept == null ? Cut.none(length) : Cut.parse(correction.kept, length);
+    Optional<NewSound> sound =
+        correction.sound == null
+            ? Optional.empty()
+            : Optional.of(
+                NewSound.probe(correction.sound, film.layout(), film.rates(), this::note));
+    Optional<String> source = old.sold().films().stream().findFirst().map(FilmCoding::source);
+    List<Correction> makers =
+        old.encodings().stream().map(it -> new Correction(it, title, cut, sound, source)).toList();
+    AboutDraft notes = old.notesAfter(cut);
+    List<Copy> made = new ArrayList<>();
+    for (Correction maker : makers) {
+      Av1Rule rule = made.isEmpty() ? rule(maker, storage, publication) : Av1Rule.NEVER;
+      Copy copy =
+          storage instanceof S3Storage store
+              ? correctInBucket(maker, rule, cluster, store, publication)
+              : write(maker, (FolderStorage) storage, rule);
+      publication.commit(storage, copy, made.isEmpty() ? notes : new AboutDraft());
+      made.add(copy);
+    }
+    return made.getFirst();
+  }
+
+  private Copy correctInBucket(
+      Correction maker, Av1Rule rule, ClusterFile cluster, S3Storage store, Publication publication)
+      throws IOException {
+    FolderStorage waiting = new FolderStorage(LocalLeftovers.uploadFolder(cluster));
+    try (Closeable _ = UploadLock.take(waiting.path(), title, this::note);
+        WorkFolder work = new WorkFolder(waiting.path().resolve(".correction"))) {
+      // It lacks the packs that the bucket copies, so it must not pass for a show that waits.
+      Folders.delete(work.path());
+      FolderStorage changes = new FolderStorage(work.path());
+      Copy made = write(maker, changes, rule);
+      return upload(
+          new StoredCopy(changes, made.folder()),
+          made.id(),
+          made.seconds(),
+          store,
+          publication,
+          maker::sourceOf);
+    }
   }
 
   private Copy keep(Path shows, ShowStorage storage, Publication publication) throws IOException {
@@ -223,7 +301,10 @@ public final class PublishCommand implements Callable<Integer> {
       return new Publisher(shows, this::note).bringIn(source, _ -> {});
     }
     Manifest show = source.requireIntact(_ -> {}).manifest();
-    Copy copy = upload(source, show.id().toString(), show.segments(), store, publication);
+    Copy copy = upload(source, show.id().toString(), show.segments(), store, publication, null);
+    if (source.storage() instanceof FolderStorage) {
+      new AboutFolder(source).copyTo(new AboutFolder(new StoredCopy(store, copy.folder())));
+    }
     if (source.storage() instanceof FolderStorage incoming) {
       Folders.delete(incoming.path().resolve(source.folder()));
     }
@@ -320,21 +401,27 @@ public final class PublishCommand implements Callable<Integer> {
               made.id(),
               made.seconds(),
               store,
-              publication);
+              publication,
+              null);
       Folders.delete(waiting.path().resolve(made.folder()));
-      publication.commit(store, copy);
+      publication.commit(store, copy, notesOfFilm(copy));
       mendEarlierEncodings(maker, copy, store, waiting.path(), publication);
       return copy;
     }
   }
 
   private Copy upload(
-      StoredCopy source, String id, int seconds, S3Storage store, Publication publication)
+      StoredCopy source,
+      String id,
+      int seconds,
+      S3Storage store,
+      Publication publication,
+      @Nullable UnaryOperator<String> inBucket)
       throws IOException {
     ShowUpload.Result result;
     try (Progress progress = new Progress("Uploading")) {
       result =
-          new ShowUpload(source, store, publication.folderIn(store, id))
+          new ShowUpload(source, store, publication.folderIn(store, id), inBucket)
               .run(done -> progress.show(done, seconds));
     } catch (IOException e) {
       throw new IOException(

@@ -420,6 +420,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         withdrawn = union(withdrawn, remnant.dates());
       }
     }
+    state.part(ShowNotes.KIND).forget(id);
     long serial = Math.max(leastSerial, nextSerial(entry));
     return new ShowEntry(
         id,

@@ -2,6 +2,7 @@ package com.lumendome.edge.server;
 
 import static com.lumendome.transport.MachineLoop.nowUs;
 
+import com.lumendome.edge.server.about.AboutDesk;
 import com.lumendome.edge.server.port.TicketCheck;
 import com.lumendome.edge.server.port.TicketWatch;
 import com.lumendome.edge.site.link.Sale;
@@ -46,6 +47,7 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   private final Node node;
   private final NodeAccess access;
   private final FrontDoor door;
+  private final AboutDesk notes;
   private final long startedUs = nowUs();
 
   /** How many connections each revocation's serial, and each show's id, has lately ended. */
@@ -61,6 +63,7 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     this.door = door;
     this.node = node;
     this.access = access;
+    notes = new AboutDesk(node, access.log());
     access.routes().endConnectionsWith(this::endConnections);
     reviewer.start();
   }
@@ -77,6 +80,30 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
             sold.terms().order(),
             checkCountry(sold, caller.from()));
     return holder(admitted, sold.cameras().get(caller.camera()).show(), sale);
+  }
+
+  @Override
+  public AboutDesk.Page about(Caller caller, String path, int atS) {
+    access.awaitClocks();
+    Ticket ticket;
+    boolean open = true;
+    try {
+      try {
+        ticket = admit(caller, access.informed()).sold();
+      } catch (Denial denial) {
+        // A page shows the title and the poster while it counts down.
+        ticket =
+            denial
+                .ticket()
+                .filter(_ -> denial.kind() == Denial.Kind.EARLY)
+                .orElseThrow(() -> denial);
+        open = false;
+      }
+      checkCountry(ticket, caller.from());
+    } catch (Denial denial) {
+      throw denial.overHttp();
+    }
+    return notes.answer(new AboutDesk.Question(path, ticket, open, caller.camera(), atS));
   }
 
   private Holder holder(Admitted admitted, Digest camera, Sale sale) {

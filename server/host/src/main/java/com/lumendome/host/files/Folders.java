@@ -77,4 +77,15 @@ public final class Folders {
       return "absent";
     }
   }
+
+  /**
+   * For a file that nobody changes. Another disk, or one without hard links, gets a synced copy.
+   */
+  public static void linkOrCopy(Path file, Path to) throws IOException {
+    try {
+      Files.createLink(to, file.toRealPath());
+    } catch (FileSystemException noLinks) {
+      AtomicFiles.sync(Files.copy(file, to));
+    }
+  }
 }

@@ -11,7 +11,10 @@ import com.lumendome.media.range.ShowRange;
 import com.lumendome.origin.storage.ShowList;
 import com.lumendome.routing.AddressRanges;
 import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.catalogue.ShowNotes;
+import com.lumendome.state.catalogue.Song;
 import com.lumendome.transport.http.HttpError;
+import java.text.Normalizer;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -89,11 +92,15 @@ record OrderTerms(TicketOffice.Order order, ShowList shows, ControlView log, Add
     IntSummaryStatistics lengths =
         cameras.stream().mapToInt(ShowEntry::seconds).summaryStatistics();
     int seconds = lengths.getMin();
-    if (order.fromS() == null && order.untilS() == null) {
+    if (order.fromS() == null && order.untilS() == null && order.song() == null) {
       return seconds == lengths.getMax() ? ShowRange.WHOLE : new ShowRange(0, seconds);
     }
     if (order.showing() != null) {
       throw new BadInputException("a showing plays the whole show, so its tickets take no range");
+    }
+    if (order.song() != null) {
+      Song song = song(cameras.getFirst(), order.song());
+      return new ShowRange(song.fromS(), Math.min(song.untilS(), seconds));
     }
     int fromS = Objects.requireNonNullElse(order.fromS(), 0);
     int untilS = Objects.requireNonNullElse(order.untilS(), seconds);
@@ -102,6 +109,24 @@ record OrderTerms(TicketOffice.Order order, ShowList shows, ControlView log, Add
           "the range must lie within the show, which lasts " + seconds + " s");
     }
     return new ShowRange(fromS, untilS);
+  }
+
+  private Song song(ShowEntry show, String title) {
+    if (order.fromS() != null || order.untilS() != null) {
+      throw new BadInputException("a song has its own range; leave out from_s and until_s");
+    }
+    // Keyboards and editors compose accents in different ways.
+    String wanted = Normalizer.normalize(title, Normalizer.Form.NFC);
+    List<Song> found =
+        log.part(ShowNotes.KIND).of(show.id()).songs().stream()
+            .filter(it -> Normalizer.normalize(it.title(), Normalizer.Form.NFC).equals(wanted))
+            .toList();
+    if (found.size() != 1) {
+      throw new BadInputException(
+          "the set list has %d songs called '%s'; see 'lumen about', or give from_s and until_s"
+              .formatted(found.size(), Excerpt.of(title)));
+    }
+    return found.getFirst();
   }
 
   private Optional<Instant> ends(Instant begins) {

@@ -71,6 +71,7 @@ public final class TicketOffice {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String order,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer fromS,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer untilS,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String song,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant ends,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<@Nullable String> countries) {
     /** With no {@link Terms}. */
@@ -84,7 +85,7 @@ public final class TicketOffice {
         @Nullable Object address) {
       this(
           show, viewers, lifeS, opens, null, showing, location, address, null, null, null, null,
-          null, null);
+          null, null, null);
     }
 
     public Order(String show, List<@Nullable String> viewers, @Nullable Integer lifeS) {
@@ -108,6 +109,7 @@ public final class TicketOffice {
           order,
           fromS,
           untilS,
+          song,
           ends,
           countries);
     }

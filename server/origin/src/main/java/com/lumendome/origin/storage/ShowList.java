@@ -43,6 +43,13 @@ public final class ShowList {
     return found;
   }
 
+  /** This origin's copy of a show that is on sale. */
+  public Optional<StoredCopy> copyOf(String id) {
+    return Optional.of(stored.catalogue().listing(id))
+        .filter(show -> show.sellable() && stored.holds(show))
+        .map(show -> new StoredCopy(storage, stored.folderOf(show)));
+  }
+
   /** The AV1 show that a ticket for this one may name, since this origin holds it. */
   public Optional<ShowEntry> twinOf(ShowEntry show) {
     return stored.catalogue().twinOf(show).filter(stored::holds);

@@ -2,6 +2,7 @@ package com.lumendome.origin.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -15,7 +16,10 @@ import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -212,12 +216,25 @@ public record StoredCopy(ShowStorage storage, String folder) {
     return text("recipe").map(String::strip).equals(Optional.of(recipe.toString()));
   }
 
-  byte[] read(String file) throws IOException {
+  public byte[] read(String file) throws IOException {
     return storage.read(folder + "/" + file);
   }
 
   public void write(String file, byte[] bytes) throws IOException {
     storage.write(folder + "/" + file, bytes);
+  }
+
+  /** It fails if the copy has been deleted, and so never brings a show's folder back. */
+  public void makeFolder(String name) throws IOException {
+    if (storage instanceof FolderStorage shows) {
+      Path show = shows.path().resolve(folder);
+      try {
+        Files.createDirectory(show.resolve(name));
+        AtomicFiles.sync(show);
+      } catch (FileAlreadyExistsException there) {
+        // From an earlier file.
+      }
+    }
   }
 
   /** Whether an unpublishing of this release or an earlier one has named it. */

@@ -28,6 +28,9 @@ public record Tracks(
   private static final Set<String> SIDE_TRACKS =
       Set.of("comment", "descriptions", "dub", "hearing_impaired", "visual_impaired");
 
+  private static final Set<String> TEXT_CODECS =
+      Set.of("subrip", "webvtt", "mov_text", "ass", "ssa", "text");
+
   private static final Map<String, String> KINDS =
       Map.of("video", "picture", "audio", "sound", "subtitle", "subtitle");
 
@@ -57,16 +60,25 @@ public record Tracks(
     return Stream.concat(Stream.of(picture), sound.stream()).toList();
   }
 
-  /** The other streams that a viewer could have seen or heard, and so no cover or timecode. */
+  /** The other streams that a viewer could have seen or heard, but for the {@link #subtitles}. */
   public List<JsonNode> unused() {
     return all.stream()
         .filter(it -> KINDS.containsKey(it.path("codec_type").asString("")))
-        .filter(it -> !used().contains(it) && !isMarked(it, "attached_pic"))
+        .filter(
+            it ->
+                !used().contains(it) && !subtitles().contains(it) && !isMarked(it, "attached_pic"))
         .toList();
   }
 
-  public boolean hasCoverArt() {
-    return all.stream().anyMatch(it -> isMarked(it, "attached_pic"));
+  /** Those that are text, and not pictures of it. */
+  public List<JsonNode> subtitles() {
+    return all.stream()
+        .filter(it -> TEXT_CODECS.contains(it.path("codec_name").asString("")))
+        .toList();
+  }
+
+  public Optional<JsonNode> cover() {
+    return all.stream().filter(it -> isMarked(it, "attached_pic")).findFirst();
   }
 
   /** Such as "sound track 2 (deu)", by ffmpeg's numbers. */

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** One tile at one level, with its measured quality. */
 public record CodedTile(ByteBuffer bytes, double psnrDb) {
-  SegmentIndex.Entry entry() {
+  public SegmentIndex.Entry entry() {
     return new SegmentIndex.Entry(bytes.remaining(), psnrDb, Digest.of(bytes));
   }
 

@@ -84,6 +84,18 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
         .checked(video, sound, loopSeconds);
   }
 
+  /** Of stereo samples at 48 kHz, which are the one input of {@code source}. */
+  public static SoundTrack ofSamples(Ffmpeg.Command source, FilmRates rates, Path work)
+      throws IOException {
+    Path file = work.resolve("sound");
+    opus(
+            source.options("-af atrim=start_sample=%d,apad=pad_dur=0.1", ENCODER_DELAY_SAMPLES),
+            rates,
+            file)
+        .run(work);
+    return new SoundTrack(file, rates.soundPacketBytes(), "");
+  }
+
   /** Whether it stands in for a packet after the end of the film's sound. */
   public static boolean isFiller(ByteBuffer packet) {
     return packet.equals(ByteBuffer.wrap(SILENCE));

@@ -24,6 +24,8 @@ public final class Ffmpeg implements AutoCloseable {
   /** Every stream of a file must show its size or channels within this time. */
   public static final int PROBED_SECONDS = 30;
 
+  public static final String FILM_FORMATS = "mov,matroska,mpegts,avi,mxf";
+
   private static final int LINES_KEPT = 3;
 
   /**
@@ -88,7 +90,12 @@ public final class Ffmpeg implements AutoCloseable {
      * second of a fast film.
      */
     public Command input(Path file) {
-      return options("-protocol_whitelist file -format_whitelist mov,matroska,mpegts,avi,mxf")
+      return input(file, FILM_FORMATS);
+    }
+
+    /** The same for other formats, by ffmpeg's names and with commas between them. */
+    public Command input(Path file, String formats) {
+      return options("-protocol_whitelist file -format_whitelist %s", formats)
           .options("-probesize 2G -analyzeduration %dM", PROBED_SECONDS)
           .add("-i", "file:" + file.toAbsolutePath());
     }

@@ -6,18 +6,13 @@ import com.lumendome.packager.container.Tracks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import tools.jackson.databind.JsonNode;
 
 /** Says what a film has that its show will lack, or will have in another form. */
 final class Conversions {
   private Conversions() {}
 
   static List<String> of(
-      JsonNode facts,
-      Tracks tracks,
-      SourcePicture picture,
-      Optional<SourceSound> sound,
-      PacketTimes times) {
+      Tracks tracks, SourcePicture picture, Optional<SourceSound> sound, PacketTimes times) {
     List<String> all = new ArrayList<>();
     if (picture.layout() != EyeLayout.ONE && picture.eyes() == 1) {
       all.add("its right eye is dropped, and both eyes will see the left one's picture");
@@ -46,12 +41,7 @@ final class Conversions {
     }
     sound.ifPresent(it -> all.addAll(it.conversions()));
     tracks.unused().forEach(stream -> all.add("its " + Tracks.describe(stream) + " is dropped"));
-    if (!facts.path("chapters").isEmpty()) {
-      all.add("its chapters are dropped");
-    }
-    if (tracks.hasCoverArt()) {
-      all.add("its cover art is dropped");
-    }
+
     return all;
   }
 }

@@ -183,7 +183,7 @@ public record SourceVideo(
         container.equals("mov") || container.equals("matroska"),
         retiming,
         ffmpegVersion,
-        Conversions.of(facts, tracks, picture, sound, times));
+        Conversions.of(tracks, picture, sound, times));
   }
 
   /**

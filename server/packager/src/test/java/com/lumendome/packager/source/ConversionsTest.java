@@ -15,8 +15,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a show will lack of its film is said before any of it is encoded. */
 class ConversionsTest {
@@ -51,8 +49,7 @@ class ConversionsTest {
             "its 11 channels of sound have no tag, and are taken for AmbiX",
             "its ambisonic sound is reduced to the first order",
             "its head-locked sound is placed left and right of the stage, and turns with the rest",
-            "its sound track 2 (deu) is dropped",
-            "its subtitle track 3 is dropped");
+            "its sound track 2 (deu) is dropped");
     FilmLayout oneEye = new FilmLayout(Optional.empty(), Optional.empty(), true);
     assertThat(SourceVideo.probe(folder.resolve("rich.mkv"), oneEye).conversions())
         .startsWith("its right eye is dropped, and both eyes will see the left one's picture");
@@ -72,22 +69,6 @@ class ConversionsTest {
             "its frame rate is reduced to 50",
             "its 6 channels of sound are converted to stereo",
             "its picture track 2 is dropped");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "film.mp4, -i cover.png -map 0 -map 2 -disposition:v:1 attached_pic -c:v:1 copy",
-    "film.mkv, -attach cover.png -metadata:s:t mimetype=image/png"
-  })
-  void soAreChaptersAndCoverArt(String name, String cover) throws IOException {
-    TestFilms.make(folder.resolve("cover.png"), PICTURE, "-frames:v 1");
-    Files.writeString(
-        folder.resolve("songs"),
-        ";FFMETADATA1\n[CHAPTER]\nTIMEBASE=1/1\nSTART=0\nEND=1\ntitle=La\n");
-    Path film = TestFilms.make(folder.resolve(name), PICTURE, "-i songs", cover);
-
-    assertThat(SourceVideo.probe(film).conversions())
-        .containsExactly("its chapters are dropped", "its cover art is dropped");
   }
 
   private List<String> notes(String name, String... options) throws IOException {

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpResponseStatus.BAD_REQUEST;
 import static io.netty.handler.codec.http.HttpResponseStatus.NOT_FOUND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.edge.server.about.AboutDesk;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.server.port.TicketCheck.Holder;
@@ -23,6 +24,7 @@ import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.tickets.Denial;
 import com.lumendome.traces.UploadFence;
+import com.lumendome.transport.http.HttpError;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -32,6 +34,7 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -45,6 +48,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -58,6 +63,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           .maxFramePayloadLength(ViewerCodec.MAX_MESSAGE_BYTES)
           .closeOnProtocolViolation(false)
           .build();
+
+  /** A link of 300 kbps takes the largest file of a show's notes in this time. */
+  private static final int READING_S = 30;
 
   /** What every handshake of a port needs. */
   record Shared(
@@ -89,6 +97,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     QueryStringDecoder target = new QueryStringDecoder(request.uri());
     if (request.decoderResult().isFailure()) {
       answer(channel, BAD_REQUEST, "the request is malformed or too long");
+    } else if (target.rawPath().startsWith(AboutDesk.PATH)
+        && request.method().equals(HttpMethod.GET)) {
+      Thread.startVirtualThread(() -> answerAbout(channel, target));
     } else if (!target.rawPath().equals(ViewerCodec.PATH)) {
       answer(channel, NOT_FOUND, "this port serves a WebSocket at " + ViewerCodec.PATH);
     } else {
@@ -201,15 +212,21 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
 
   private static TicketCheck.Caller caller(Channel channel, QueryStringDecoder target) {
     String ticket = parameter(target, "ticket");
-    String camera = target.parameters().containsKey("camera") ? parameter(target, "camera") : "0";
-    if (!camera.matches("[0-9]{1,2}")) {
-      throw new BadInputException("a camera is named by its number, from 0");
-    }
+
     return new TicketCheck.Caller(
         ticket,
-        Integer.parseInt(camera),
+        number(target, "camera"),
         abilities(target).contains(Ability.AV1),
         addressOf(channel));
+  }
+
+  /** 0 if it is absent. */
+  private static int number(QueryStringDecoder target, String name) {
+    String text = target.parameters().containsKey(name) ? parameter(target, name) : "0";
+    if (!text.matches("[0-9]{1,6}")) {
+      throw new BadInputException(name + " is a whole number, from 0");
+    }
+    return Integer.parseInt(text);
   }
 
   private static InetAddress addressOf(Channel channel) {
@@ -274,12 +291,39 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     return values.getFirst();
   }
 
+  private void answerAbout(Channel channel, QueryStringDecoder target) {
+    try {
+      AboutDesk.Page page =
+          port.tickets.about(caller(channel, target), target.rawPath(), number(target, "at_s"));
+      if (!port.doorway.pass(channel)) {
+        throw new HttpError(503, "too many connections");
+      }
+      Future<?> limit =
+          channel.eventLoop().schedule(() -> channel.close(), READING_S, TimeUnit.SECONDS);
+      channel.closeFuture().addListener(_ -> limit.cancel(false));
+      send(channel, HttpResponseStatus.OK, page);
+    } catch (HttpError e) {
+      send(channel, HttpResponseStatus.valueOf(e.status()), text(String.valueOf(e.getMessage())));
+    } catch (BadInputException e) {
+      answer(channel, BAD_REQUEST, String.valueOf(e.getMessage()));
+    }
+  }
+
   private void answer(Channel channel, HttpResponseStatus status, String cause) {
     port.meters.count(Cut.BAD_REQUEST);
+    send(channel, status, text(cause));
+  }
+
+  private static AboutDesk.Page text(String line) {
+    return new AboutDesk.Page("text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+  }
+
+  private static void send(Channel channel, HttpResponseStatus status, AboutDesk.Page page) {
     FullHttpResponse response =
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1, status, Unpooled.copiedBuffer(cause + "\n", UTF_8));
-    response.headers().set(CONTENT_TYPE, "text/plain; charset=utf-8");
+            HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(page.body()));
+    response.headers().set(CONTENT_TYPE, page.type()).set("connection", "close");
+    response.headers().set("cache-control", "no-store").set("x-content-type-options", "nosniff");
     // By this a page tells a living site from a proxy that answers for a dead one.
     response.headers().set(ACCESS_CONTROL_ALLOW_ORIGIN, "*");
     response.headers().setInt(CONTENT_LENGTH, response.content().readableBytes());

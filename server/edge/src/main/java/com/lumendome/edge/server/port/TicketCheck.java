@@ -1,11 +1,13 @@
 package com.lumendome.edge.server.port;
 
+import com.lumendome.edge.server.about.AboutDesk;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Neighbor;
 import com.lumendome.routing.ViewerPlace;
+import com.lumendome.transport.http.HttpError;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.List;
@@ -57,6 +59,11 @@ public interface TicketCheck {
 
   /** Throws {@link com.lumendome.tickets.Denial}. */
   Holder check(Caller caller);
+
+  /** Answers a request under {@link AboutDesk#PATH}. It blocks, and throws {@link HttpError}. */
+  default AboutDesk.Page about(Caller caller, String path, int atS) {
+    throw new HttpError(404, "this site has no notes");
+  }
 
   /** Where the holder should play, if this site can say. */
   default Optional<SiteMessage.Directions> direct(Holder holder, InetAddress from) {

@@ -1,0 +1,156 @@
+package com.lumendome.node.about;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.range.ShowRange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/** Timed lines of plain text. A sphere has no place for a file's styles and positions. */
+public record Captions(List<Cue> cues) {
+  private static final String TIME =
+      "(?:([0-9]{1,3}):)?([0-5]?[0-9]):([0-5]?[0-9])(?:[.,:]([0-9]{1,3}))?";
+  private static final Pattern TIMING = Pattern.compile(TIME + "\\h*-->\\h*" + TIME + "(?:\\h.*)?");
+
+  /** Only what editors write as markup, since a lyric may well have "<3". */
+  private static final Pattern MARKUP =
+      Pattern.compile(
+          "(?i)</?(?:[ibusc]|font|v|ruby|rt|lang)(?:[ .][^<>]{0,200})?>|<[0-9:.]{5,12}>|\\{\\\\[^{}]{0,200}}");
+
+  private static final Pattern ENTITY =
+      Pattern.compile("&(amp|lt|gt|nbsp|lrm|rlm|quot|apos|#[0-9]{2,5});");
+  private static final Map<String, String> ENTITIES =
+      Map.of(
+          "amp", "&", "lt", "<", "gt", ">", "nbsp", "\u00a0", "lrm", "\u200e", "rlm", "\u200f",
+          "quot", "\"", "apos", "'");
+
+  /** Its text has no empty line. */
+  public record Cue(long fromMs, long untilMs, String text) {}
+
+  /** Such as {@code en} or {@code pt-BR}, in its usual case. */
+  public static String checkLanguage(String tag) {
+    if (!tag.matches("[a-zA-Z]{2,3}(-[a-zA-Z0-9]{1,8}){0,3}")) {
+      throw new BadInputException("a language is a tag such as en or pt-BR, not '" + tag + "'");
+    }
+    return Locale.forLanguageTag(tag).toLanguageTag();
+  }
+
+  /** Takes SRT or WebVTT. */
+  public static Captions parse(String text) {
+    boolean webVtt = text.stripLeading().startsWith("WEBVTT");
+    List<String> lines = text.lines().map(String::strip).toList();
+    List<Cue> cues = new ArrayList<>();
+    for (int at = 0; at < lines.size(); at++) {
+      if (!isTiming(lines.get(at))) {
+        continue;
+      }
+      Matcher timing = TIMING.matcher(lines.get(at));
+      if (!timing.matches() || millis(timing, 5) < millis(timing, 1)) {
+        throw new BadInputException(
+            "line %d: %s"
+                .formatted(
+                    at + 1,
+                    timing.matches()
+                        ? "the caption ends before it begins"
+                        : "a caption's time is like 00:01:02,500 --> 00:01:05,000"));
+      }
+      String words = words(linesAfter(lines, at, webVtt), webVtt);
+      if (!words.isEmpty()) {
+        cues.add(new Cue(millis(timing, 1), millis(timing, 5), words));
+      }
+    }
+    if (cues.isEmpty()) {
+      throw new BadInputException("it has no captions in SRT or WebVTT");
+    }
+    cues.sort(Comparator.comparingLong(Cue::fromMs));
+    return new Captions(cues);
+  }
+
+  /** Also one that is mistyped, which must not pass for the words of the caption before it. */
+  private static boolean isTiming(String line) {
+    return line.matches("-?[0-9]+:[0-9:.,]+\\h*[-–—]+\\h*>.*");
+  }
+
+  /** A blank line ends a cue in WebVTT. In SRT, editors leave some out and put others in. */
+  private static List<String> linesAfter(List<String> lines, int timing, boolean webVtt) {
+    int end = timing + 1;
+    while (end < lines.size()
+        && !isTiming(lines.get(end))
+        && !(webVtt && lines.get(end).isEmpty())) {
+      end++;
+    }
+    boolean numbered = !webVtt && end < lines.size() && lines.get(end - 1).matches("[0-9]+");
+    return lines.subList(timing + 1, numbered ? end - 1 : end);
+  }
+
+  private static String words(List<String> lines, boolean escaped) {
+    return lines.stream()
+        .map(line -> MARKUP.matcher(line).replaceAll(""))
+        .map(line -> escaped ? ENTITY.matcher(line).replaceAll(Captions::unescape) : line)
+        .map(line -> line.replaceAll("\\p{Cc}", " ").strip())
+        .filter(line -> !line.isEmpty())
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static String unescape(MatchResult entity) {
+    String name = entity.group(1);
+    return Matcher.quoteReplacement(
+        name.startsWith("#")
+            ? Character.toString(Integer.parseInt(name.substring(1)))
+            : ENTITIES.get(name));
+  }
+
+  private static long millis(Matcher timing, int first) {
+    long seconds = 0;
+    for (int field = first; field < first + 3; field++) {
+      seconds = 60 * seconds + Long.parseLong(Objects.requireNonNullElse(timing.group(field), "0"));
+    }
+    String fraction = Objects.requireNonNullElse(timing.group(first + 3), "") + "000";
+    return 1_000 * seconds + Long.parseLong(fraction.substring(0, 3));
+  }
+
+  /** What falls in the range, moved so that the range begins at second {@code atS}. */
+  public Captions within(ShowRange range, int atS) {
+    long fromMs = 1_000L * range.fromS();
+    long untilMs = 1_000L * range.untilS();
+    long shiftMs = 1_000L * atS - fromMs;
+    return new Captions(
+        cues.stream()
+            .filter(cue -> cue.fromMs < untilMs && cue.untilMs > fromMs)
+            .map(
+                cue ->
+                    new Cue(
+                        Math.max(cue.fromMs, fromMs) + shiftMs,
+                        Math.min(cue.untilMs, untilMs) + shiftMs,
+                        cue.text))
+            .toList());
+  }
+
+  public byte[] webVtt() {
+    StringBuilder file = new StringBuilder("WEBVTT\n");
+    for (Cue cue : cues) {
+      String text = cue.text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+      file.append("\n%s --> %s\n%s\n".formatted(time(cue.fromMs), time(cue.untilMs), text));
+    }
+    return file.toString().getBytes(UTF_8);
+  }
+
+  private static String time(long ms) {
+    return String.format(
+        Locale.ROOT,
+        "%02d:%02d:%02d.%03d",
+        ms / 3_600_000,
+        ms / 60_000 % 60,
+        ms / 1_000 % 60,
+        ms % 1_000);
+  }
+}

@@ -1,0 +1,97 @@
+package com.lumendome.packager.correct;
+
+import com.lumendome.host.Json;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.media.VideoFormat;
+import com.lumendome.packager.container.Mp4Tags;
+import com.lumendome.packager.container.SphereTurn;
+import com.lumendome.packager.container.Tracks;
+import com.lumendome.packager.encode.FilmRates;
+import com.lumendome.packager.ffmpeg.Ffmpeg;
+import com.lumendome.packager.source.FileStamp;
+import com.lumendome.packager.source.FilmLayout;
+import com.lumendome.packager.source.SourceSound;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
+import tools.jackson.databind.JsonNode;
+
+/** A file whose sound replaces a show's. It begins where the show that is corrected does. */
+public record NewSound(Path file, SourceSound sound, FilmRates rates, Digest digest) {
+  private static final String FORMATS = Ffmpeg.FILM_FORMATS + ",wav,w64,flac,aiff,caf,mp3,ogg,aac";
+
+  /**
+   * A show is rounded to whole seconds. More than that is another edit, which would be out of step.
+   */
+  private static final double LENGTH_TOLERANCE_S = 1.5;
+
+  public static NewSound probe(Path file, FilmLayout told, FilmRates rates, Consumer<String> notes)
+      throws IOException {
+    try {
+      if (!Files.isRegularFile(file)) {
+        throw new BadInputException(Files.exists(file) ? "it is not a file" : "no such file");
+      }
+      JsonNode facts =
+          Json.MAPPER.readTree(
+              Ffmpeg.ffprobe()
+                  .options("-select_streams a -show_streams -show_format -of json")
+                  .input(file, FORMATS)
+                  .ask());
+      if (facts.path("streams").size() != 1) {
+        throw new BadInputException(
+            "it must have one sound track, and has " + facts.path("streams").size());
+      }
+      JsonNode stream = facts.path("streams").path(0);
+      SourceSound sound =
+          SourceSound.of(
+              List.of(stream),
+              facts.path("format").path("format_name").asString(""),
+              Mp4Tags.of(file, Tracks.index(stream)),
+              SphereTurn.NONE.axes(),
+              told);
+      sound.conversions().forEach(conversion -> notes.accept(file + ": " + conversion));
+      return new NewSound(
+          file,
+          sound,
+          rates,
+          FileStamp.digest(sound.mixes() + " " + rates.soundKbps(), List.of(file)));
+    } catch (Ffmpeg.Failure e) {
+      throw new BadInputException(
+          file + ": it cannot be read as WAV, FLAC, AIFF, CAF, MP3, Ogg, AAC or a film", e);
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Writes one of its mixes as {@link SoundEdit#RAW} samples, for a show of so many seconds. */
+  Path decode(int mix, int seconds, Path work) throws IOException {
+    Path samples = work.resolve("samples");
+    try {
+      Ffmpeg.ffmpeg()
+          .input(file, FORMATS)
+          .options(
+              "-map 0:%d -af %s,aresample=%d:%s",
+              sound.streams().getFirst(),
+              sound.mixes().get(mix),
+              VideoFormat.SAMPLE_RATE,
+              SourceSound.FILL_GAPS)
+          .options("-t %d %s %s", seconds + 2, SoundEdit.RAW, samples.getFileName())
+          .run(work);
+    } catch (Ffmpeg.Failure e) {
+      throw new BadInputException(file + ": its sound cannot be decoded: " + e.getMessage(), e);
+    }
+    double length = (double) Files.size(samples) / SoundEdit.BYTES_A_SECOND;
+    if (Math.abs(length - seconds) > LENGTH_TOLERANCE_S) {
+      throw new BadInputException(
+          "%s: its sound %s, and must be as long as the show before any cut, which lasts %d s"
+              .formatted(
+                  file,
+                  length > seconds ? "is longer" : "lasts " + Math.round(length) + " s",
+                  seconds));
+    }
+    return samples;
+  }
+}
