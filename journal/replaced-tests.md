@@ -226,3 +226,12 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | `UncertainErasTest.aDeleteCoversWhatWasRestoredDespiteAnEarlierOne` | It reads the show's generation from the log | It assumed the first delete's number, which is now random. What it asserts is unchanged |
 | `RestoredFoldersTest.withoutTheLogStoresThatRestartAreReadyAndThoseOnCopiesAreNot` | It waits until all three stores have the last chunk | Once, a store on a copy was sure of its disk. By the code, it had been stopped before it had that chunk, so the copy was its true disk. What it asserts is unchanged |
 | `RunIT.alsoWhenItDiesAmidTheirMoves` | `CrashedSite` counts a guest with an open connection among the crashed site's viewers | A guest whose move was slow was counted at neither site. That cause is a guess, and the bound is wider for it |
+
+## The page as a mounted player
+
+| Test | Change | Why |
+|---|---|---|
+| `BrowserVideoIT.soundAndPictureComeThoughAScriptFailsToLoadOnce`, `BrowserMessagesIT.aWorkerThatCannotLoadIsNamedAsTheCause`, `decoded-frames.js` | They know a worker by its name, not by its address | The workers come from blobs. What they assert is unchanged |
+| `BrowserViewerIT.aProxyThatAnswersForADeadSiteFailsTooFewSocketsForChromiumToDelayTheNext` | 8 sockets, not 9 | Stricter. The ninth was for sites of 0.4.0 |
+| `BrowserMessagesIT.aLinkNamesItsShowingsStartBeforeTheLobbyAndOffersAReplayAfterTheEnd` | During a replay it expects "You are watching a replay" | It asserted the wrong words, "This showing is over" during play |
+| `BrowserRulesIT.theTraceThatAnEarlierReleaseLeftIsKeptUntilItIsSaved` | It drops the saved chunk with `dropChunk` | Chunks no longer pass through the notes of progress. What it asserts is unchanged |

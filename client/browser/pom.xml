@@ -10,12 +10,13 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>lumen-browser</artifactId>
-  <description>The browser viewer: plain modules, and one script made of them.</description>
+  <description>The browser viewer: plain modules, and the two scripts made of them: our page, and the player for any other.</description>
 
   <properties>
     <esbuild.version>0.25.10</esbuild.version>
     <esbuild>${project.build.directory}/esbuild</esbuild>
     <viewer>${project.build.outputDirectory}/viewer</viewer>
+    <joined>--bundle --format=esm --minify --log-level=warning</joined>
   </properties>
 
   <dependencies>
@@ -59,11 +60,12 @@
                 <copy todir="${viewer}/video" overwrite="true">
                   <javaresource name="decoding.js" classpathref="maven.compile.classpath"/>
                 </copy>
-                <exec executable="${esbuild}" failonerror="true">
-                  <arg file="${viewer}/app.js"/>
-                  <arg line="--bundle --format=esm --minify --log-level=warning"/>
+                <exec executable="${esbuild}" dir="${viewer}/video" failonerror="true">
+                  <arg line="worker.js sound-worker.js ${joined} --outdir=. --out-extension:.js=.txt"/>
+                </exec>
+                <exec executable="${esbuild}" dir="${viewer}" failonerror="true">
+                  <arg line="bundle=app.js lumen=mount.js ${joined} --outdir=. --loader:.css=text --loader:.html=text"/>
                   <arg value="--banner:js=/*! Holds parts of TeaVM's class library, under the Apache License 2.0. */"/>
-                  <arg value="--outfile=${viewer}/bundle.js"/>
                 </exec>
               </target>
             </configuration>

@@ -93,6 +93,7 @@
         <include>server/seats/src/test/resources/*.pml</include>
         <include>server/control-log/src/test/resources/start.pml</include>
         <include>server/node/src/main/resources/com/lumendome/node/metrics.properties</include>
+        <include>client/browser/example/*</include>
         <include>client/sample/src/main/java/**</include>
         <include>client/player/src/test/resources/hedge-vectors.json</include>
       </includes>
@@ -122,6 +123,21 @@
       <outputDirectory>player</outputDirectory>
       <includes><include>*.java</include></includes>
       <excludes><exclude>package-info.java</exclude></excludes>
+      <fileMode>0644</fileMode>
+    </fileSet>
+    <fileSet>
+      <!-- For any web server: the page that links open, and the player for a page of one's own. -->
+      <directory>${project.basedir}/../../client/browser/${build.folder}/classes/viewer</directory>
+      <outputDirectory>web</outputDirectory>
+      <includes>
+        <include>index.html</include>
+        <include>bundle.js</include>
+        <include>viewer.css</include>
+        <include>icon.svg</include>
+        <include>lumen.js</include>
+        <include>lumen.d.ts</include>
+        <include>words.json</include>
+      </includes>
       <fileMode>0644</fileMode>
     </fileSet>
   </fileSets>

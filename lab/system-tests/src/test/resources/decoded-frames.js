@@ -22,7 +22,7 @@ let [setup, tileWorker] = [];
 
 window.Worker = class extends Worker {
   constructor(url, options) {
-    const counted = String(url).endsWith('/worker.js');
+    const counted = options.name === 'video';
     super(counted ? URL.createObjectURL(new Blob([`import '${url}';${COUNTING}`], { type: 'text/javascript' })) : url, options);
     if (!counted) return;
     tileWorker = this;

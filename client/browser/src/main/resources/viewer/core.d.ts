@@ -17,6 +17,8 @@ export interface WebSetup {
   inShowing: boolean;
   routed: boolean;
   positionMs: number;
+  fromS: number;
+  untilS: number;
 }
 
 export interface WebHost {

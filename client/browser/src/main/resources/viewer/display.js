@@ -1,16 +1,20 @@
 import { ViewerError } from './error.js';
-import { figuresAreOpen } from './figures.js';
-import { Headset } from './headset.js';
 import { Stadium } from './stadium.js';
 import { Playback } from './video/playback.js';
+import { Headset } from './xr/headset.js';
 
-/** @import { Controls } from './controls.js' */
 /** @import { Look } from './look.js' */
 /** @import { Player } from './player.js' */
 /** @import { Scene } from './scene.js' */
+/** @import { Choices } from './ui/choices.js' */
+/** @import { Controls } from './ui/controls.js' */
+/** @import { Figures } from './ui/figures.js' */
+/** @import { Messages } from './ui/messages.js' */
+/** @import { View } from './ui/view.js' */
+/** @import { VolumeControl } from './ui/volume.js' */
 /** @import { Decoders } from './video/decoders.js' */
 /** @import { VideoFormat } from './video/format.js' */
-/** @import { Loudness } from './video/volume.js' */
+/** @typedef {{view: View, messages: Messages, player: Player, decoders: Decoders, scene: Scene, look: Look, controls: Controls, volume: VolumeControl, choices: Choices, figures: Figures}} Parts */
 
 /** Shows what the player holds, on the screen or in a headset: a real show's video, or else the drawn stadium. */
 export class Display {
@@ -22,16 +26,21 @@ export class Display {
   #parts;
   #headset;
 
-  /** @param {{player: Player, decoders: Decoders, scene: Scene, look: Look, controls: Controls, loudness: Loudness}} parts */
+  /** @param {Parts} parts */
   constructor(parts) {
-    const { player, scene, look, controls } = parts;
+    const { view, player, scene, look, figures } = parts;
     this.#parts = parts;
-    this.#headset = new Headset(scene, look, { select: () => controls.toggle(), beforeDraw: () => this.#beforeDraw() });
+    this.#headset = new Headset(parts, () => this.#beforeDraw());
+    view.signal.addEventListener('abort', () => {
+      this.playback?.close();
+      this.#headset.leave();
+    });
     const draw = () => {
+      if (view.signal.aborted) return;
       requestAnimationFrame(draw);
       if (this.#headset.isOn || player.failure) return;
       this.#beforeDraw();
-      scene.draw(look.rays, figuresAreOpen());
+      scene.draw(look.rays, figures.areOpen);
     };
     draw();
   }
@@ -42,8 +51,9 @@ export class Display {
 
   /** Decoders and sound must keep up even when frames are drawn seldom. @param {number} nowMs to which the playhead has been advanced */
   follow(nowMs) {
-    const { player, scene, look } = this.#parts;
+    const { view, player, scene, look } = this.#parts;
     const { playhead, buffer, video } = player;
+    if (view.signal.aborted) return;
     if (player.failure) {
       this.playback?.sound?.stop();
       this.#headset.leave(); // The reason is on the page.
@@ -69,10 +79,11 @@ export class Display {
 
   /** @param {VideoFormat} format */
   #open(format) {
-    const { player, decoders, scene, loudness } = this.#parts;
+    const { player, decoders, scene, volume } = this.#parts;
     try {
-      this.playback = new Playback(format, /** @type {VideoDecoderConfig} */ (decoders.config(format)), player.buffer, loudness);
+      this.playback = new Playback(format, /** @type {VideoDecoderConfig} */ (decoders.config(format)), player.buffer);
       scene.show(this.playback.surface);
+      if (this.playback.sound) volume.control(this.playback.sound);
     } catch (error) {
       player.stop(new ViewerError('no-codec', String(error)));
     }

@@ -1,8 +1,4 @@
-/**
- * @typedef {'no-link' | 'bad-link' | 'bad-ticket' | 'not-open' | 'expired' | 'revoked' | 'showing-cancelled' | 'bad-message' | 'unknown-show' | 'av1-withdrawn'
- *   | 'watching-elsewhere' | 'unsupported' | 'no-codec' | 'insecure' | 'picture-lost' | 'offline' | 'unreachable' | 'full' | 'slow' | 'site-slow'
- *   | 'bad-media' | 'bad-site' | 'no-script'} ErrorKind
- */
+/** @import { ErrorKind } from './lumen.js' */
 
 /** Something that has gone wrong. Its message is for support, and may hold a site's words: show it as text. */
 export class ViewerError extends Error {
@@ -15,6 +11,7 @@ export class ViewerError extends Error {
 
 /** A goodbye has one reason for every bad ticket, so its words tell them apart. @type {[RegExp, ErrorKind][]} */
 const TICKET_CAUSES = [
+  [/does not hold in/, 'wrong-country'],
   [/opens at/, 'not-open'],
   [/expired|ended|retired/, 'expired'],
   [/revoked/, 'revoked'],

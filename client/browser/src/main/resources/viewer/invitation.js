@@ -3,7 +3,7 @@
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, startsAtMs?: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, startsAtMs?: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean, fromS?: number, untilS?: number}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -14,11 +14,14 @@ const UNPUNCTUATED = /^.*\/\/\[[^\]]*\](:\d+)?|^.*[\w-]/;
 export function readLink(fragment) {
   const fields = new URLSearchParams(fragment.slice(1));
   const all = (/** @type {string} */ name) => fields.getAll(name).map(text => UNPUNCTUATED.exec(text)?.[0] ?? '');
-  const [ticket] = all('ticket');
-  const sites = all('site').filter(isSafeAddress);
+  return invitation({ ticket: all('ticket')[0], sites: all('site'), refuges: all('refuge'), route: all('route').includes('1') });
+}
+
+/** @param {{ticket?: string, sites?: string[], refuges?: string[], route?: boolean}} parts @returns {Invitation} */
+export function invitation({ ticket, sites = [], refuges = [], route = false }) {
   if (!ticket) throw new ViewerError('bad-link', 'The link has no ticket.');
-  if (sites.length === 0) throw new ViewerError('bad-link', 'The link has no site of the form wss://HOST:PORT, or ws:// on loopback.');
-  return { ticket, sites, refuges: all('refuge').filter(isSafeAddress), routed: all('route').includes('1'), ...claims(ticket) };
+  if (!sites.some(isSafeAddress)) throw new ViewerError('bad-link', 'The link has no site of the form wss://HOST:PORT, or ws:// on loopback.');
+  return { ticket, sites: sites.filter(isSafeAddress), refuges: refuges.filter(isSafeAddress), routed: route, ...claims(ticket) };
 }
 
 /** A ticket never leaves this machine in the clear. @param {string} address */
@@ -30,9 +33,10 @@ export function isSafeAddress(address) {
 /** @param {string} ticket */
 function claims(ticket) {
   try {
-    const { sub, show, twin, showing, nbf, start_ms: startMs } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    const { sub, show, twin, showing, nbf, start_ms: startMs, from_s: fromS = 0, until_s: untilS = 0 } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
     if (![show, twin ?? show].every(id => /^[0-9a-f]{64}$/.test(id))) throw new Error('no show');
-    return { viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
+    if (![fromS, untilS].every(Number.isInteger)) throw new Error('no range');
+    return { fromS, untilS, viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');
   }

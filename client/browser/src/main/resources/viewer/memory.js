@@ -1,25 +1,26 @@
 // What the browser remembers of each ticket: its pass, the sites heard of, the viewer's place, and the volume.
 // All tabs share it, so each writes only what it has changed itself.
-// The tab's history entry has a copy, with the unsaved trace and a pause, which serves a reload even where storage is blocked.
+// The tab has a copy of its own, with a pause and the trace that storage has refused, which serves a reload even where storage is blocked.
 
 import { ViewerError } from './error.js';
-import { readLink } from './invitation.js';
 import { stored, tryStoring } from './storage.js';
-import { dropOthersChunks, keepChunks, keptChunks } from './unsaved.js';
+import { dropOthersChunks, keepChunk, keptChunks } from './unsaved.js';
 
 /** @import { Invitation } from './invitation.js' */
+/** @import { TabState } from './lumen.js' */
 /** @import { Pose } from './sphere.js' */
-/** @import { Loudness } from './video/volume.js' */
+/** @import { Loudness } from './ui/volume.js' */
 /** @typedef {{pass: string, heardOf: string[], lastSite?: string, unsaved: string[], positionMs: number, paused?: boolean, gaze: Pose, loudness: Loudness}} Progress */
 /** @typedef {Invitation & Progress & {savedAtMs: number, placedAtMs: number}} Viewing */
 
 const PREFIX = 'lumen-viewing ';
 const VIEWINGS_KEPT = 20;
 
-/** The viewing that the address asks for. With no link, that is this tab's, or else the browser's latest. @returns {Viewing} */
-export function recall() {
-  const all = known();
-  const link = location.hash ? readLink(location.hash) : (history.state ?? all.at(0));
+/** The viewing that is asked for. With no invitation, that is this tab's, or else the browser's latest. @param {Invitation | undefined} asked @param {TabState} tab @returns {Viewing} */
+export function recall(asked, tab) {
+  const own = copyIn(tab);
+  const all = newestFirst([...viewings(), ...(own ? [own] : [])]);
+  const link = asked ?? own ?? all.at(0);
   if (!link) throw new ViewerError('no-link', 'The address has no link in it, and this browser remembers none.');
   // A pass belongs to its ticket, and a place and a trace to the viewer and the show.
   const same = all.find(({ ticket }) => ticket === link.ticket);
@@ -29,58 +30,59 @@ export function recall() {
     ...link,
     pass: same?.pass ?? link.ticket,
     heardOf: same?.heardOf ?? [],
-    lastSite: !location.hash && history.state ? same?.lastSite : '',
+    lastSite: own?.ticket === link.ticket ? own.lastSite : '',
     unsaved: [...new Set([...keptChunks(link), ...hers.flatMap(({ unsaved }) => unsaved)])],
     positionMs: place?.positionMs ?? 0,
-    paused: !location.hash && history.state?.paused === true,
+    paused: !asked && own?.paused === true,
     gaze: place?.gaze ?? { yaw: 0, pitch: 0 },
     placedAtMs: place?.placedAtMs ?? 0,
+    savedAtMs: all.at(0)?.savedAtMs ?? 0,
     loudness: all.at(0)?.loudness ?? { volume: 1, muted: false },
   };
 }
 
-/** Notes a viewing that begins, and returns what notes its progress. @param {Viewing} viewing */
-export function remember(viewing) {
+/** Notes a viewing that begins, and returns what notes its progress. @param {Viewing} viewing @param {TabState} tab */
+export function remember(viewing, tab) {
   // Release 0.4.0 kept the chunks inside each ticket's entry.
   for (const earlier of viewings().filter(({ unsaved }) => unsaved.length > 0)) {
-    tryStoring(() => {
-      keepChunks(earlier, [], earlier.unsaved);
-      store(earlier);
-    });
+    if (earlier.unsaved.every(chunk => keepChunk(earlier, chunk))) store(earlier);
   }
-  write(viewing, viewing, true);
-  let last = viewing;
+  let last = { ...viewing, unsaved: viewing.unsaved.filter(chunk => !keepChunk(viewing, chunk)) };
+  tab.set(write(last, last, tab));
+  dropOldest();
   return (/** @type {Partial<Progress>} */ progress) => {
-    const now = { ...last, ...progress };
-    const changed = Object.keys(progress).filter(key => JSON.stringify(Reflect.get(now, key)) !== JSON.stringify(Reflect.get(last, key)));
-    tryStoring(() => keepChunks(now, last.unsaved, now.unsaved));
-    last = now;
-    const moved = changed.includes('positionMs') || changed.includes('gaze');
-    const place = moved ? { positionMs: now.positionMs, gaze: now.gaze, placedAtMs: nextStampMs() } : {};
-    // A link that is opened in this tab begins an empty history entry.
-    if (changed.length > 0 || !history.state) write(now, { ...Object.fromEntries(changed.map(key => [key, Reflect.get(now, key)])), ...place });
+    const changed = Object.entries(progress).filter(([key, value]) => JSON.stringify(value) !== JSON.stringify(Reflect.get(last, key)));
+    last = { ...last, ...progress };
+    // A link that is opened in this tab begins an empty history entry. After Back, the entry is another link's until the page has reloaded.
+    const own = copyIn(tab);
+    if (changed.length === 0 && own) return;
+    const moved = changed.some(([key]) => key === 'positionMs' || key === 'gaze');
+    const saved = write(last, { ...Object.fromEntries(changed), ...(moved && { positionMs: last.positionMs, gaze: last.gaze }) }, tab, moved);
+    if (!own || own.ticket === viewing.ticket) tab.set(saved);
   };
 }
 
-/** @param {Viewing} viewing @param {Partial<Viewing>} changes @param {boolean} begins */
-function write(viewing, changes, begins = false) {
-  const before = known().find(({ ticket }) => ticket === viewing.ticket);
-  const saved = { ...viewing, ...before, ...changes, unsaved: viewing.unsaved, paused: viewing.paused, savedAtMs: nextStampMs() };
-  // After Back, the entry is another link's until the page has reloaded.
-  if (begins || !history.state || history.state.ticket === viewing.ticket) history.replaceState(saved, '');
-  tryStoring(() => {
-    store(saved);
-    const dropped = viewings().slice(VIEWINGS_KEPT);
-    for (const { ticket } of dropped) localStorage.removeItem(PREFIX + ticket);
-    if (dropped.length > 0) dropOthersChunks(viewings());
-  });
+/** @param {Viewing} viewing @param {Partial<Viewing>} changes @param {TabState} tab @param {boolean} moved */
+function write(viewing, changes, tab, moved = false) {
+  const copies = [...parsed(tryStoring(() => localStorage.getItem(PREFIX + viewing.ticket)) ?? ''), copyIn(tab)];
+  const before = newestFirst(copies.flatMap(it => (it?.ticket === viewing.ticket ? [it] : []))).at(0);
+  const savedAtMs = Math.max(Date.now(), viewing.savedAtMs + 1, (before?.savedAtMs ?? 0) + 1); // It rises even if the clock is set back.
+  const saved = { ...viewing, ...before, ...changes, ...(moved && { placedAtMs: savedAtMs }), unsaved: viewing.unsaved, paused: viewing.paused, savedAtMs };
+  store(saved);
+  return saved;
+}
+
+function dropOldest() {
+  const dropped = viewings().slice(VIEWINGS_KEPT);
+  for (const { ticket } of dropped) localStorage.removeItem(PREFIX + ticket);
+  if (dropped.length > 0) dropOthersChunks(viewings());
 }
 
 /** @param {Viewing} viewing */
-const store = viewing => localStorage.setItem(PREFIX + viewing.ticket, JSON.stringify({ ...viewing, unsaved: [] }));
+const store = viewing => tryStoring(() => localStorage.setItem(PREFIX + viewing.ticket, JSON.stringify({ ...viewing, unsaved: [] })));
 
-/** It rises even if the clock is set back. */
-const nextStampMs = () => Math.max(Date.now(), ...known().map(({ savedAtMs }) => savedAtMs + 1));
+/** @param {TabState} tab */
+const copyIn = tab => parsed(JSON.stringify(tab.get() ?? null)).at(0);
 
 const viewings = () => newestFirst(stored(PREFIX).flatMap(([, text]) => parsed(text)));
 
@@ -97,8 +99,6 @@ function parsed(text) {
     return [];
   }
 }
-
-const known = () => newestFirst([...viewings(), ...(history.state ? [history.state] : [])]);
 
 /** @param {Viewing[]} all */
 const newestFirst = all => all.map(it => ({ ...it, placedAtMs: it.placedAtMs ?? it.savedAtMs })).sort((a, b) => b.savedAtMs - a.savedAtMs);

@@ -1,6 +1,5 @@
 // The wait for a ticket that was sold in advance. The sites decide when it opens, so their word counts before any clock.
 
-import { showCountdown } from './messages.js';
 import { askUntilOpenMs } from './ticket-check.js';
 
 /** @import { Invitation } from './invitation.js' */
@@ -21,12 +20,15 @@ const RETRY_MS = 4000;
 
 /** How far the clock of the page's server is ahead of the device's. Its Date header is rounded down, so nobody is early. */
 async function serverLeadMs() {
-  const response = await fetch('../icon.svg', { cache: 'no-store', signal: AbortSignal.timeout(SPREAD_MS) }).catch(() => undefined);
+  const response = await fetch(new URL('icon.svg', import.meta.url), { cache: 'no-store', signal: AbortSignal.timeout(SPREAD_MS) }).catch(() => undefined);
   return Date.parse(response?.headers.get('date') ?? '') - Date.now();
 }
 
-/** Throws if the sites refuse the ticket for another reason than its time. It goes by the wall clock, since no other runs while a device sleeps. @param {Invitation} invitation */
-export async function untilOpen(invitation) {
+/**
+ * Throws if the sites refuse the ticket for another reason than its time. It goes by the wall clock, since no other runs while a device sleeps.
+ * @param {Invitation} invitation @param {(leftMs: number, confirmed: boolean) => void} showCountdown @param {AbortSignal} signal ends the wait
+ */
+export async function untilOpen(invitation, showCountdown, signal) {
   const { opensAtMs } = invitation;
   const spreadMs = Math.random() * SPREAD_MS;
   let leadMs = (await serverLeadMs()) || 0;
@@ -46,6 +48,7 @@ export async function untilOpen(invitation) {
   }
 
   while (!refused) {
+    if (signal.aborted) return over.abort();
     const nowMs = Date.now();
     if (nowMs < seenAtMs || nowMs > seenAtMs + CLOCK_SET_MS) askAtMs = 0;
     seenAtMs = nowMs;
@@ -57,10 +60,7 @@ export async function untilOpen(invitation) {
         refused = error;
       });
     }
-    if (leftMs + spreadMs > 0) {
-      document.body.dataset.state = 'early';
-      showCountdown(invitation, leftMs, confirmed);
-    }
+    if (leftMs + spreadMs > 0) showCountdown(leftMs, confirmed);
     await sleep(REDRAW_MS);
   }
   throw refused;

@@ -25,9 +25,9 @@ const SLOWNESSES = { 'short-of-cpu': 'is short of CPU', 'no-source': 'cannot rea
 /** One sitting. It gives the Java player its sockets and its time, and keeps what that has found for the page. */
 export class Player {
   buffer = new MediaBuffer();
-  trace = new Trace();
   title = '';
   renewals = 0;
+  hasLeft = false;
   /** A synthetic show has none. @type {import('./video/format.js').VideoFormat | undefined} */
   video;
   /** Why play has stopped for good. @type {ViewerError | undefined} */
@@ -43,7 +43,7 @@ export class Player {
   #core;
 
   /** @param {Viewing} viewing @param {Decoders} decoders @param {boolean} unseen @param {number} nowMs */
-  constructor({ show, twin = '', pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing = false, routed = false, positionMs, paused = false }, decoders, unseen, nowMs) {
+  constructor({ viewer, show, twin = '', pass, sites, refuges = [], heardOf, lastSite = '', unsaved, inShowing = false, routed = false, fromS = 0, untilS = 0, positionMs, paused = false }, decoders, unseen, nowMs) {
     const sockets = new Sockets({
       heard: (socket, bytes) => {
         const atMs = performance.now();
@@ -52,12 +52,13 @@ export class Player {
       },
       ended: socket => this.#core.closed(socket, performance.now()),
     });
-    const setup = { pass, show, twin, sites, refuges, heardOf, lastSite, inShowing, routed, positionMs };
-    this.#core = new WebPlayer(setup, this.#host(sockets, decoders, twin !== ''), nowMs);
+    const setup = { pass, show, twin, sites, refuges, heardOf, lastSite, inShowing, routed, positionMs, fromS, untilS };
+    this.#core = new WebPlayer(setup, this.#host(sockets, decoders, twin !== '', 1000 * untilS || Infinity), nowMs);
     this.#tickedAtMs = nowMs;
     this.#pass = pass;
+    this.trace = new Trace({ viewer, show });
     this.trace.restore(unsaved, chunk => this.#core.restore(signed(chunk)));
-    this.playhead = new Playhead(this.#core, nowMs);
+    this.playhead = new Playhead(this.#core, 1000 * fromS, nowMs);
     this.playhead.see(!unseen, nowMs);
     if (paused) this.playhead.pause(true, nowMs);
     this.tick(nowMs);
@@ -68,7 +69,7 @@ export class Player {
   }
 
   get isInLobby() {
-    return !this.failure && this.title !== '' && this.status.untilStartMs > 0;
+    return !this.failure && this.status.untilStartMs > 0;
   }
 
   /** Whether some site has welcomed the player, and still speaks. */
@@ -80,7 +81,7 @@ export class Player {
   get progress() {
     const { state, positionMs, paused } = this.playhead;
     const { pass, heardOf, address } = this.status;
-    return { pass, heardOf, lastSite: address, unsaved: this.trace.unsaved, positionMs: state === 'ended' ? 0 : Math.floor(positionMs), paused };
+    return { pass, heardOf, lastSite: address, unsaved: this.trace.unstored, positionMs: state === 'ended' ? 0 : Math.floor(positionMs), paused };
   }
 
   /** The likeliest reason that base layer is missing. @param {boolean} online @param {number} nowMs */
@@ -99,6 +100,12 @@ export class Player {
   stop(reason) {
     if (this.failure || !reason) return;
     this.failure = reason;
+    this.leave();
+  }
+
+  /** Sends the last report and the rest of the trace. It needs ticks until `hasLeft`. */
+  leave() {
+    if (this.#closeAtMs < Infinity) return;
     this.#closeAtMs = performance.now() + LEAVING_MS;
     this.#core.leave(performance.now());
   }
@@ -115,7 +122,8 @@ export class Player {
   tick(nowMs) {
     this.#turn(nowMs, () => this.#core.tick(nowMs));
     if (this.playhead.paused && this.isInLobby) this.playhead.pause(false, nowMs); // The show starts for everybody.
-    if (this.#closeAtMs < Infinity && (this.status.done || nowMs >= this.#closeAtMs)) this.#core.close();
+    this.hasLeft = this.#closeAtMs < Infinity && (this.status.done || nowMs >= this.#closeAtMs);
+    if (this.hasLeft) this.#core.close();
   }
 
   /** @param {number} count that the decoders can play at once */
@@ -139,8 +147,8 @@ export class Player {
     this.#pass = this.status.pass;
   }
 
-  /** @param {Sockets} sockets @param {Decoders} decoders @param {boolean} prefersAv1 @returns {WebHost} */
-  #host(sockets, decoders, prefersAv1) {
+  /** @param {Sockets} sockets @param {Decoders} decoders @param {boolean} prefersAv1 @param {number} untilMs @returns {WebHost} */
+  #host(sockets, decoders, prefersAv1, untilMs) {
     const setBack = (/** @type {ViewerError} */ error) => {
       this.#setback = { error, atMs: performance.now() };
     };
@@ -151,7 +159,7 @@ export class Player {
       whyUndecodable: video => decoders.whyNot(video),
       welcomed: (title, durationMs, video) => {
         this.title = title;
-        this.playhead.durationMs = durationMs;
+        this.playhead.durationMs = Math.min(durationMs, untilMs);
         this.video ??= video ?? undefined;
       },
       baseReady: (segment, bytes) => this.buffer.addBase(segment, unsigned(bytes)),

@@ -4,14 +4,16 @@ import { SEGMENT_MS } from './sphere.js';
 
 /** The player's place in the show, as it was at the last advance, and what the viewer may do to that. */
 export class Playhead {
+  /** Where the ticket's part of the show ends. */
   durationMs = Infinity;
   paused = false;
   /** Whether the picture is out of sight, which pauses play too. */
   unseen = false;
   #core;
 
-  /** @param {WebPlayer} core @param {number} nowMs */
-  constructor(core, nowMs) {
+  /** @param {WebPlayer} core @param {number} fromMs where that part begins @param {number} nowMs */
+  constructor(core, fromMs, nowMs) {
+    this.fromMs = fromMs;
     this.#core = core;
     this.status = core.status(nowMs);
   }

@@ -106,6 +106,11 @@ export class Scene {
     return this.#details && this.#surface?.drawnLevels;
   }
 
+  /** A page may hold only a few contexts. */
+  close() {
+    this.gl.getExtension('WEBGL_lose_context')?.loseContext();
+  }
+
   /** @param {Surface} surface */
   show(surface) {
     this.#surface = surface;

@@ -5,9 +5,11 @@ import { isSafeAddress } from './invitation.js';
 
 /** @typedef {{heard: (socket: number, bytes: Int8Array<ArrayBuffer>) => void, ended: (socket: number) => void}} SocketListener */
 
+/** A browser's rules count all sockets of a page together. */
+const dialer = new Dialer();
+
 /** The player's WebSockets, by their numbers. The listener is never called from within a call. */
 export class Sockets {
-  #dialer = new Dialer();
   /** @type {Map<number, {closer: AbortController, socket?: WebSocket}>} */
   #open = new Map();
   #listener;
@@ -29,7 +31,7 @@ export class Sockets {
       if (!isSafeAddress(address)) throw new Error(`${address} would carry the ticket in the clear`);
       const url = new URL(target, address);
       url.searchParams.set('ticket', ticket);
-      line.socket = await this.#dialer.open(url, signal);
+      line.socket = await dialer.open(url, signal);
       line.socket.addEventListener('message', ({ data }) => this.#listener.heard(number, new Int8Array(data)), { signal });
       line.socket.addEventListener('close', ended);
     } catch {

@@ -28,6 +28,9 @@ export function axes({ yaw, pitch }) {
   return [[cosYaw, 0, -sinYaw], [-sin * sinYaw, cos, -sin * cosYaw], [cos * sinYaw, sin, cos * cosYaw]];
 }
 
+/** @param {number[]} a @param {number[]} b */
+export const dot = (a, b) => a[0] * b[0] + a[1] * b[1] + a[2] * b[2];
+
 /** How far the edge of a flat picture is from its middle, at a distance of 1. @param {number} spanDeg */
 export const reach = spanDeg => Math.tan((spanDeg / 2) * RADIANS);
 

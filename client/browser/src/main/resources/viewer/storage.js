@@ -12,11 +12,17 @@ export function stored(prefix) {
   }
 }
 
-/** @param {() => void} change */
-export function tryStoring(change) {
+/** Gives nothing if storage refuses, and the page plays without it. @template T @param {() => T} use */
+export function tryStoring(use) {
   try {
-    change();
+    return use();
   } catch {
-    // The page plays without it.
+    return undefined;
   }
 }
+
+/** Keeps a tab's own state where a host's page does not say otherwise. @type {import('./lumen.js').TabState} */
+export const SESSION_STATE = {
+  get: () => tryStoring(() => JSON.parse(sessionStorage.getItem('lumen-tab') ?? 'null')),
+  set: state => tryStoring(() => sessionStorage.setItem('lumen-tab', JSON.stringify(state))),
+};

@@ -8,17 +8,16 @@ import { Sockets } from './sockets.js';
 
 const ANSWER_MS = 3000;
 
-/** Takes the first message of the socket that is open. @type {(bytes?: Int8Array<ArrayBuffer>) => void} */
-let hear = () => {};
-const sockets = new Sockets({ heard: (_, bytes) => hear(bytes), ended: () => hear() });
-
 /** The site's first message, if it can be read. @param {string} address @param {string} ticket */
 async function enquire(address, ticket) {
+  /** @type {(bytes?: Int8Array<ArrayBuffer>) => void} */
+  let hear = () => {};
   /** @type {Promise<Int8Array<ArrayBuffer> | undefined>} */
   const first = new Promise(resolve => {
     hear = resolve;
     setTimeout(resolve, ANSWER_MS);
   });
+  const sockets = new Sockets({ heard: (_, bytes) => hear(bytes), ended: () => hear() });
   sockets.dial(0, address, ticket, WebEnquiry.target());
   const answer = await first.then(bytes => bytes && WebEnquiry.read(bytes)).catch(() => undefined);
   sockets.close(0);

@@ -1,6 +1,6 @@
 // Trace chunks that have no receipt yet. Each has a key of its own in local storage, so that no tab can write over another's.
 
-import { stored } from './storage.js';
+import { stored, tryStoring } from './storage.js';
 
 /** @typedef {{viewer: string, show: string}} Owner */
 
@@ -15,13 +15,18 @@ const prefixOf = ({ viewer, show }) => PREFIX + JSON.stringify([viewer, show]);
 /** @param {Owner} owner */
 export const keptChunks = owner => stored(prefixOf(owner)).map(([, chunk]) => chunk);
 
-/** Follows a change in the chunks that one tab holds. @param {Owner} owner @param {string[]} before @param {string[]} now */
-export function keepChunks(owner, before, now) {
-  const keyOf = (/** @type {string} */ chunk) => prefixOf(owner) + chunk.slice(0, HEAD_LETTERS);
-  const [had, has] = [new Set(before), new Set(now)];
-  for (const chunk of before.filter(it => !has.has(it))) localStorage.removeItem(keyOf(chunk));
-  for (const chunk of now.filter(it => !had.has(it))) localStorage.setItem(keyOf(chunk), chunk);
-}
+/** @param {Owner} owner @param {string} chunk */
+const keyOf = (owner, chunk) => prefixOf(owner) + chunk.slice(0, HEAD_LETTERS);
+
+/** Returns whether storage has taken it. @param {Owner} owner @param {string} chunk */
+export const keepChunk = (owner, chunk) =>
+  tryStoring(() => {
+    localStorage.setItem(keyOf(owner, chunk), chunk);
+    return true;
+  }) === true;
+
+/** @param {Owner} owner @param {string} chunk */
+export const dropChunk = (owner, chunk) => tryStoring(() => localStorage.removeItem(keyOf(owner, chunk)));
 
 /** @param {Owner[]} owners those whose chunks stay */
 export function dropOthersChunks(owners) {

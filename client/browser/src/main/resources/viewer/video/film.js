@@ -1,6 +1,7 @@
 import { ViewerError } from '../error.js';
 import { SEGMENT_MS, TILES } from '../sphere.js';
 import { BASE } from './format.js';
+import { startWorker } from './workers.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Bytes } from '../bytes.js' */
@@ -12,7 +13,7 @@ import { BASE } from './format.js';
 /** After so many in a row, the browser cannot decode this show. */
 const MOST_ERRORS = 6;
 
-/** One failed request for a script must not end the show. */
+/** One crash of the worker must not end the show. */
 const WORKER_TRIES = 3;
 
 /** Has the base layer and the sharp tiles in view decoded, and holds their frames until they are shown. */
@@ -70,15 +71,19 @@ export class Film {
     this.#worker.postMessage(order, order.spent.map(({ buffer }) => buffer));
   }
 
+  close() {
+    this.#worker.terminate();
+  }
+
   /** @param {number} tries @returns {Worker} */
   #startWorker(tries) {
-    const worker = new Worker(new URL('video/worker.js', location.href), { type: 'module' });
+    const worker = startWorker('video');
     worker.addEventListener('message', ({ data }) => this.#take(data));
     const replace = () => {
       worker.terminate();
       this.#sent.clear();
       if (tries > 1) this.#worker = this.#startWorker(tries - 1);
-      else this.failure = new ViewerError('no-script', 'video/worker.js did not load, or has stopped.');
+      else this.failure = new ViewerError('no-script', "The video's worker has stopped, or the page's policy lacks worker-src blob:.");
     };
     worker.addEventListener('error', replace, { once: true });
     return worker;

@@ -1,6 +1,7 @@
 import { SEGMENT_MS } from '../sphere.js';
 import { Ears } from './ears.js';
 import { SOUND_CONFIG, soundStreams } from './format.js';
+import { startWorker } from './workers.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
 /** @import { Playhead } from '../playhead.js' */
@@ -98,6 +99,11 @@ export class Sound {
     }
   }
 
+  close() {
+    this.#worker?.terminate();
+    this.#context.close();
+  }
+
   stop() {
     this.#originS = Number.NaN;
     for (const entry of this.#segments.values()) {
@@ -131,7 +137,7 @@ export class Sound {
   }
 
   #startWorker() {
-    const worker = new Worker(new URL('video/sound-worker.js', location.href), { type: 'module' });
+    const worker = startWorker('sound');
     worker.addEventListener('message', ({ data }) => this.#take(data));
     worker.addEventListener('error', () => {
       worker.terminate();

@@ -3,6 +3,7 @@ package com.lumendome.webcore;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
@@ -46,6 +47,9 @@ public final class WebPlayer {
             positionUs,
             start.atUs());
     player.recall(List.of(setup.getHeardOf()), setup.getLastSite());
+    if (setup.getUntilS() > 0) {
+      player.limitTo(new ShowRange(setup.getFromS(), setup.getUntilS()));
+    }
     if (setup.isInShowing()) {
       player.expectShowing(Long.MAX_VALUE / 2); // The page shows no stall time.
     }

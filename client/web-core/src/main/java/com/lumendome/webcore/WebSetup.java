@@ -35,4 +35,11 @@ public interface WebSetup extends JSObject {
 
   @JSProperty
   double getPositionMs();
+
+  @JSProperty
+  int getFromS();
+
+  /** 0 if the ticket is for the whole show. */
+  @JSProperty
+  int getUntilS();
 }

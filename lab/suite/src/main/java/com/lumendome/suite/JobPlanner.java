@@ -68,8 +68,16 @@ final class JobPlanner {
   List<Job> scriptLinters() {
     return List.of(
         linter("lint-shell", 1, 2, "shellcheck lumen .ci/run .ci/fuzz"),
-        linter("lint-python", 1, 2, "flake8 --config conformance/setup.cfg conformance"),
-        linter("types-python", 1, 10, "mypy --config-file conformance/setup.cfg conformance"),
+        linter(
+            "lint-python",
+            1,
+            2,
+            "flake8 --config conformance/setup.cfg conformance client/browser/example"),
+        linter(
+            "types-python",
+            1,
+            10,
+            "mypy --config-file conformance/setup.cfg conformance client/browser/example"),
         linter("lint-javascript", 1, 10, "npm --prefix client/browser run lint"));
   }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Answers the dashboard's requests. Files come from the jar, hold no data, and are public. */
@@ -32,8 +33,12 @@ final class DashboardPages implements HttpHandler {
   private static final String POLICY =
       "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
-  /** The browser viewer connects to sites, and may first ask whether one answers. */
-  private static final String VIEWER_POLICY = POLICY + "; connect-src ws: wss: http: https:";
+  /** The browser viewer connects to sites, and its script holds those of its workers. */
+  private static final String VIEWER_POLICY =
+      POLICY + "; connect-src ws: wss: http: https:; worker-src 'self' blob:";
+
+  /** A link whose {@code #} a mail program has escaped. */
+  private static final Pattern MAILED = Pattern.compile("/viewer/?(?:index\\.html)?%23(ticket.*)");
 
   private static final Pattern TAKES_GZIP =
       Pattern.compile("\\bgzip(?!\\s*;\\s*q=0[.0]*+(?![0-9]))");
@@ -53,18 +58,29 @@ final class DashboardPages implements HttpHandler {
       headers.set("content-security-policy", path.startsWith(VIEWER) ? VIEWER_POLICY : POLICY);
       headers.set("x-content-type-options", "nosniff");
       headers.set("cache-control", "no-store");
+      Matcher mailed = MAILED.matcher(path);
       if (!exchange.getRequestMethod().equals("GET")) {
         headers.set("allow", "GET");
         exchange.sendResponseHeaders(405, -1);
       } else if (path.equals("/api/fleet")) {
         sendFleet(exchange);
       } else if (VIEWER.equals(path + "/")) {
-        headers.set("location", VIEWER);
-        exchange.sendResponseHeaders(308, -1);
+        redirect(exchange, path, "");
+      } else if (mailed.matches()) {
+        String fields = mailed.group(1).replaceAll("(?i)%3D", "=").replace("%26", "&");
+        redirect(exchange, path, "#" + fields.replace("%25", "%"));
       } else {
         sendFile(exchange, path.endsWith("/") ? path + "index.html" : path);
       }
     }
+  }
+
+  /** To the viewer, by a relative address, since a proxy may serve it under a path of its own. */
+  private static void redirect(HttpExchange exchange, String from, String fragment)
+      throws IOException {
+    String root = "../".repeat((int) from.chars().filter(it -> it == '/').count() - 1);
+    exchange.getResponseHeaders().set("location", root + VIEWER.substring(1) + fragment);
+    exchange.sendResponseHeaders(308, -1);
   }
 
   private void sendFleet(HttpExchange exchange) throws IOException {

@@ -15,14 +15,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The files of the dashboard and the browser viewer, read from the jar once. Any thread may use it.
  *
- * <p>The viewer's page is given the script that the build has made of its modules. The addresses of
- * that and of the styles hold their digests, so that a browser keeps them for good.
+ * <p>In the viewer's page, the addresses of its script and its styles hold their digests, so that a
+ * browser keeps them for good.
  */
 final class PageFiles {
   static final String VIEWER = "/viewer/";
 
   private static final String VIEWER_PAGE = VIEWER + "index.html";
-  private static final String ENTRY = "app.js";
   private static final String BUNDLE = "bundle.js";
   private static final String STYLES = "viewer.css";
   private static final String UPLOT = "/uplot/";
@@ -45,7 +44,7 @@ final class PageFiles {
 
   PageFiles() {
     String page =
-        text(VIEWER_PAGE).replace(ENTRY, versioned(BUNDLE)).replace(STYLES, versioned(STYLES));
+        text(VIEWER_PAGE).replace(BUNDLE, versioned(BUNDLE)).replace(STYLES, versioned(STYLES));
     byPath.put(VIEWER_PAGE, PageFile.of(page.getBytes(UTF_8)));
   }
 

@@ -145,12 +145,17 @@ class BrowserMessagesIT {
     browser.awaitText("#error", "^The show starts on .*7:30.PM.* Its lobby opens on .*7:20.PM");
 
     leave();
+    LocalDate nextYear = LocalDate.now(ZoneOffset.UTC).plusYears(1);
+    browser.open(VideoPage.link(cluster, folder, "far", "--opens", nextYear + "T00:00:00Z"));
+    browser.awaitText("#error-heading", "^The show opens on .*" + nextYear.getYear());
+
+    leave();
     openShowing("past", "--in-s=1");
     browser.awaitText("#notice", "^This showing is over. You can replay it");
     // Until the page has noted the end, a reload goes on from the last second.
     browser.awaitTrue("document.body.dataset.state === 'ended' && history.state.positionMs === 0");
     browser.driver.navigate().refresh();
-    browser.awaitText("body[data-state=playing] #notice", "^This showing is over");
+    browser.awaitText("body[data-state=playing] #notice", "^You are watching a replay");
     browser.awaitTrue("!seek.disabled");
   }
 
@@ -176,10 +181,10 @@ class BrowserMessagesIT {
     String block =
         """
         window.Worker = class extends Worker {
-          constructor(url, options) { super(String(url).endsWith('%s') && !window.mended ? 'no-such-worker.js' : url, options); }
+          constructor(url, options) { super(options.name === '%s' && !window.mended ? 'no-such-worker.js' : url, options); }
         };
         """;
-    play("bob", block.formatted("/sound-worker.js"));
+    play("bob", block.formatted("sound"));
     browser.find("#allow-sound").click();
     browser.awaitGone("#allow-sound");
     browser.awaitText("#sound-trouble", "^The sound has not loaded");
@@ -188,7 +193,7 @@ class BrowserMessagesIT {
     browser.awaitGone("#sound-trouble");
     browser.find("#mute[aria-label=Mute]");
 
-    try (AutoCloseable _ = browser.beforeEachPage(block.formatted("/worker.js"))) {
+    try (AutoCloseable _ = browser.beforeEachPage(block.formatted("video"))) {
       browser.driver.navigate().refresh();
       browser.awaitText("#error", "^Part of the page has not loaded .* Reload");
     }

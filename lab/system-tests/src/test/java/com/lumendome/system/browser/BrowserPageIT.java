@@ -299,7 +299,8 @@ class BrowserPageIT {
   void aDamagedLinkPlaysIfItCanAndSaysWhatToDoIfNot() throws Exception {
     String link = link("eve");
     String home = link.replaceFirst("(&site=[^&]+).*", "$1");
-    for (String usable : List.of(home + ".", home + ").%22", home + "&site=ws")) {
+    for (String usable :
+        List.of(home + ".", home + ").%22", home + "&site=ws", link.replace("#", "%23"))) {
       browser.open(URI.create("about:blank"));
       play(usable);
     }
@@ -492,6 +493,51 @@ class BrowserPageIT {
     browser.touch("touchEnd");
     // 80 of 700 pixels, of a view that is 2 radii tall.
     browser.await(() -> assertThat(yaw()).isCloseTo(Math.toDegrees(160 / 700.), within(0.5)));
+  }
+
+  @Test
+  void aPhoneTurnsTheViewAsItTurnsAndAPinchZooms() throws Exception {
+    play(link("m".repeat(63)));
+    assertThat(browser.overflows("#heading h1")).isFalse();
+    holdPhone(30, 70);
+    browser.awaitTrue("motion.ariaPressed === 'true'");
+    holdPhone(300, 90);
+    browser.await(() -> assertThat(yaw()).isCloseTo(90, within(0.5)));
+    browser.awaitTrue("Math.abs(history.state.gaze.pitch - 20) < 0.5");
+    browser.driver.executeScript("motion.click()");
+    holdPhone(200, 90);
+
+    // Twice as close, so 80 pixels turn the view half as far as they would.
+    browser.touch("touchStart", 150, 300, 250, 300);
+    browser.touch("touchMove", 100, 300, 300, 300);
+    browser.touch("touchEnd");
+    browser.touch("touchStart", 200, 300);
+    browser.touch("touchMove", 120, 300);
+    browser.touch("touchEnd");
+    browser.await(() -> assertThat(yaw()).isCloseTo(90 + Math.toDegrees(80 / 700.), within(0.5)));
+  }
+
+  private static void holdPhone(int alpha, int beta) {
+    browser.driver.executeScript(
+        "dispatchEvent(new DeviceOrientationEvent('deviceorientation', arguments[0]))",
+        Map.of("alpha", alpha, "beta", beta, "gamma", 0));
+  }
+
+  @Test
+  void theScreenStaysOnOnlyWhileTheShowPlays() throws Exception {
+    String countLocks =
+        """
+        window.locks = 0;
+        WakeLock.prototype.request = async () => (locks++, { release: () => locks-- });
+        """;
+    try (AutoCloseable _ = browser.beforeEachPage(countLocks)) {
+      play(link("max"));
+    }
+    browser.awaitTrue("locks === 1");
+    keys(" ");
+    browser.awaitTrue("locks === 0");
+    keys(" ");
+    browser.awaitTrue("locks === 1");
   }
 
   @Test

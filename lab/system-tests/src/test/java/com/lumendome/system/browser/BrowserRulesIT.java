@@ -31,17 +31,56 @@ class BrowserRulesIT {
             { ticket, viewer: 'ann', show: 'x', pass: 'pass-' + ticket, heardOf: [], unsaved, positionMs: savedAtMs, savedAtMs }));
         entry('a', 1000, ['first']);
         entry('b', 2000, ['second']);
-        const visit = () => { history.replaceState(null, ''); return recall(); };
+        const tab = { get() {}, set() {} };
+        const visit = () => recall(undefined, tab);
         const { pass, positionMs } = visit();
-        const note = remember(visit());
+        remember(visit(), tab);
         const kept = visit().unsaved.sort();
-        note({ unsaved: ['second'] });
+        (await import('./unsaved.js')).dropChunk(visit(), 'first');
         const left = visit().unsaved;
         localStorage.clear();
         return [pass, positionMs, kept, left];
         """;
     assertThat(run(script, 0))
         .isEqualTo(List.of("pass-b", 2000L, List.of("first", "second"), List.of("second")));
+  }
+
+  /** Firefox connects one socket to an address at a time, whatever the name and the port. */
+  @Test
+  void aSocketThatWaitsBehindAStuckOneHasThatClosedIfItsOwnSiteAnswers() {
+    String script =
+        """
+        const real = { WebSocket, fetch };
+        window.WebSocket = class extends EventTarget {
+          static CONNECTING = 0;
+          readyState = 0;
+          close() { this.readyState = 3; this.dispatchEvent(new Event('close')); }
+        };
+        window.fetch = address => new Promise(answer => address.includes('well') && answer({ status: 400 }));
+        const dialer = new (await import('./dialer.js')).Dialer();
+        const dial = host => dialer.open(new URL(`wss://${host}/v1/play`), new AbortController().signal);
+        const sockets = [await dial('hung.test:1'), await dial('well.test:2'), await dial('hung.test:3')];
+        await new Promise(closed => sockets[0].addEventListener('close', closed));
+        Object.assign(window, real);
+        return sockets.map(it => it.readyState);
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(3L, 0L, 0L));
+  }
+
+  @Test
+  void aLongUnsavedTraceIsNoPartOfWhatIsSavedEverySecond() {
+    String script =
+        """
+        const [{ Trace }, { keptChunks }] = [await import('./trace.js'), await import('./unsaved.js')];
+        const owner = { viewer: 'ann', show: 'x' };
+        const trace = new Trace(owner);
+        for (let n = 0; n < 200; n++) trace.queued(String(n), Uint8Array.of(n));
+        trace.settled('7', true);
+        const counts = [keptChunks(owner).length, trace.unstored.length];
+        localStorage.clear();
+        return counts;
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(199L, 0L));
   }
 
   /** Chromium gives I444 for this stream, and the worker passes on 4:2:0. */

@@ -186,20 +186,20 @@ class BrowserVideoIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/sound-worker.js", "/worker.js"})
+  @ValueSource(strings = {"sound", "video"})
   void soundAndPictureComeThoughAScriptFailsToLoadOnce(String script) throws Exception {
     String failOnce =
         """
         window.Worker = class extends Worker {
           constructor(url, options) {
-            const fails = String(url).endsWith('SCRIPT') && !window.failed;
+            const fails = options.name === 'SCRIPT' && !window.failed;
             super(fails ? 'no-such-worker.js' : url, options);
             window.failed ||= fails;
           }
         };
         """;
     try (AutoCloseable _ = browser.beforeEachPage(failOnce.replace("SCRIPT", script))) {
-      play("fay" + script.length());
+      play("fay-" + script);
     }
     browser.find("#allow-sound").click();
     browser.awaitTrue("failed && loudness() > 0.1");
@@ -231,6 +231,42 @@ class BrowserVideoIT {
     browser.driver.executeScript("device.activeSession.end()");
     browser.await(
         () -> assertThat(read(0, gaze, Lens.STANDARD).worstTileError()).isLessThan(BASE_ERROR));
+  }
+
+  @Test
+  void aHeadsetsPanelSeeksAndSetsTheVolumeAndOutlivesALossOfTheGpu() throws Exception {
+    try (AutoCloseable _ = browser.beforeEachPage(VideoPage.headset())) {
+      play("kim");
+    }
+    browser.find("#headset").click();
+    browser.awaitTrue("device.activeSession");
+    browser.driver.executeScript(VideoPage.REWIND);
+    VideoPage.pullTrigger(browser);
+    browser.awaitTrue("document.body.dataset.state === 'paused'");
+
+    VideoPage.pressPanel(browser, 32 + 960 * 3 / 4, 0);
+    browser.awaitTrue("Math.abs(seek.valueAsNumber / seek.max - 0.75) < 0.01");
+    VideoPage.pressPanel(browser, 620 + 200 / 4, 1);
+    browser.awaitTrue("volume.valueAsNumber === 0.25 && document.body.dataset.state === 'paused'");
+    VideoPage.pressPanel(browser, 818, 1);
+    browser.awaitTrue("history.state.loudness.volume === 1");
+
+    // The emulator's layer is the canvas itself, so only a new layer shows the recovery.
+    browser.driver.executeScript(
+        """
+        window.oldLayer = device.activeSession.renderState.baseLayer;
+        window.gpu = scene.getContext('webgl2').getExtension('WEBGL_lose_context');
+        scene.addEventListener('webglcontextlost', () => setTimeout(() => gpu.restoreContext()), { once: true });
+        gpu.loseContext();
+        forgetDrawn();
+        """);
+    browser.awaitTrue("device.activeSession.renderState.baseLayer !== oldLayer && drawnAt(0)");
+    browser.driver.executeScript("gpu.loseContext()");
+    browser.awaitTrue("!device.activeSession");
+    browser.awaitText("#error", "^The picture was interrupted");
+    assertThat(browser.errors())
+        .as("only the emulator stumbles over a lost context")
+        .allMatch(error -> error.startsWith("javascript 0:") || error.matches(Browser.FAILED_DIAL));
   }
 
   @Test

@@ -402,9 +402,8 @@ class BrowserViewerIT {
         });
     proxy.start();
     try {
-      // One more is the try that a site of an earlier release would need.
       String address = "127.0.0.1:" + proxy.getAddress().getPort();
-      assertThat(socketsUntilOneOpens("ws://" + address)).isEqualTo(List.of(9L, true));
+      assertThat(socketsUntilOneOpens("ws://" + address)).isEqualTo(List.of(8L, true));
       // Only the proxy's answer is unreadable. A site's must never be.
       String unreadable = "Access to fetch at 'http://" + address + "/v1/play'";
       assertThat(browser.errors())

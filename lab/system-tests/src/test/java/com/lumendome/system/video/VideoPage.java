@@ -44,6 +44,22 @@ public final class VideoPage {
     browser.awaitTrue("!" + pressed);
   }
 
+  /** Points from the head at a pixel of the panel, which was opened facing ahead, and presses. */
+  public static void pressPanel(Browser browser, int x, int row) {
+    browser.driver.executeScript(
+        """
+        const [right, up, down] = [(arguments[0] - 512) * 0.8 / 1024, (192 - 96 * arguments[1]) * 0.8 / 1024, 24 * Math.PI / 180];
+        const [rise, ahead] = [up * Math.cos(down) - Math.sin(down), up * Math.sin(down) + Math.cos(down)];
+        const [yaw, pitch] = [-Math.atan2(right, ahead) / 2, Math.atan2(rise, Math.hypot(right, ahead)) / 2];
+        const { position, quaternion } = device.controllers.right;
+        position.copy(device.position);
+        quaternion.set(Math.cos(yaw) * Math.sin(pitch), Math.sin(yaw) * Math.cos(pitch), -Math.sin(yaw) * Math.sin(pitch), Math.cos(yaw) * Math.cos(pitch));
+        """,
+        x,
+        row);
+    pullTrigger(browser);
+  }
+
   public static URI link(LiveCluster cluster, Path folder, String viewer, String... options)
       throws Exception {
     String dashboard = cluster.up().output().replaceAll("(?s).*Dashboard: (\\S+).*", "$1");

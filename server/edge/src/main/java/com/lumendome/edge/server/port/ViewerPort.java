@@ -126,6 +126,7 @@ public final class ViewerPort implements AutoCloseable {
     channel
         .pipeline()
         .addLast(
+            new CookieFilter(),
             RequestHeads.codec(() -> shared.doorway().requestBegins(channel)),
             new BodilessRequests(),
             new Handshake(shared, queuedUs));

@@ -191,6 +191,16 @@ class ViewerPortTest {
   }
 
   @Test
+  void cookiesDoNotCountAsHeadersUpToWhatABrowserSends() throws Exception {
+    String request = "GET / HTTP/1.1\r\n%s: %s\r\nHost: a\r\n\r\n";
+    assertThat(answerTo(request.formatted("cOOkie", "k".repeat(CookieFilter.MOST_BYTES))))
+        .contains("404");
+    assertThat(answerTo(request.formatted("Cookie", "k".repeat(CookieFilter.MOST_BYTES + 8_192))))
+        .contains("too long");
+    assertThat(answerTo(request.formatted("X-Cookie", "k".repeat(8_192)))).contains("too long");
+  }
+
+  @Test
   void unfinishedRequestsHaveALowerBoundThanSilentConnections() throws Exception {
     port.close();
     open(8_192, LONG);

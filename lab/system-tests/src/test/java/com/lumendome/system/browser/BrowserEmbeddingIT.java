@@ -1,0 +1,206 @@
+package com.lumendome.system.browser;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.system.cluster.Launched;
+import com.lumendome.system.cluster.LiveCluster;
+import com.lumendome.system.video.CellFilm;
+import com.lumendome.system.video.FfmpegDecoder;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.openqa.selenium.Keys;
+import org.openqa.selenium.interactions.Actions;
+
+/** The player in the example shop's page, which has an origin and a strict policy of its own. */
+@Timeout(120)
+class BrowserEmbeddingIT {
+  private static final String HELPERS =
+      """
+      window.inside = id => document.querySelector('#stage > div').shadowRoot.getElementById(id);
+      window.watch = async (viewer, options, element = stage) => {
+        const sale = await (await fetch('buy', { method: 'POST', body: viewer })).json();
+        return (await import('/lumen.js')).mount(element, { ...sale, ...options });
+      };
+      window.sockets = [];
+      window.WebSocket = class extends WebSocket {
+        constructor(url) { super(url); sockets.push(this); }
+      };
+      """;
+
+  @TempDir static Path folder;
+  @AutoClose private static Browser browser;
+  @AutoClose private static LiveCluster cluster;
+
+  private static Process shop;
+  private static URI address;
+
+  @BeforeAll
+  static void start() throws Exception {
+    assumeTrue(Files.isExecutable(Path.of("/usr/bin/ffmpeg")), "needs ffmpeg");
+    browser = new Browser("--enable-unsafe-swiftshader");
+    browser.resize(640, 620);
+    browser.beforeEachPage(HELPERS);
+    cluster =
+        LiveCluster.start(folder, 200, 1, file -> file.replace("security: tls", "security: plain"));
+    new FfmpegDecoder(folder)
+        .run("-f lavfi -i testsrc2=384x192:r=10:d=1 -f lavfi -i sine=d=1 -f mp4");
+    CellFilm.publishDecoded(folder, "h264");
+    ClusterFile file = ClusterFile.read(folder.resolve("cluster.yaml"));
+    shop =
+        new ProcessBuilder(
+                "../../client/browser/example/shop.py",
+                "http://" + file.origins().getFirst().address(),
+                "film",
+                "--keys=" + folder.resolve("keys"),
+                "--web=../../client/browser/target/classes/viewer",
+                "--port=0")
+            .redirectError(folder.resolve("shop.log").toFile())
+            .start();
+    address = URI.create(shop.inputReader(UTF_8).readLine().replaceFirst(".* ", ""));
+  }
+
+  @AfterAll
+  static void closeTheShop() {
+    if (shop != null) {
+      shop.destroy();
+    }
+  }
+
+  @BeforeEach
+  void enterTheShop() {
+    browser.open(address);
+  }
+
+  @AfterEach
+  void leave() {
+    browser.open(URI.create("about:blank"));
+    assertThat(browser.errors())
+        .allMatch(error -> error.matches(Browser.FAILED_DIAL) || error.contains("favicon"));
+  }
+
+  @Test
+  void theShopSellsPlaysInItsOwnWordsAndColorsAndShowsARefund() throws Exception {
+    browser.find("input").sendKeys("<b>ann", Keys.ENTER);
+    browser.awaitText("#status", "^film: (playing|ended) at [1-9]");
+    browser.find("#again").click();
+    browser.awaitTrue("/drawn at [1-9]/.test(inside('medium').textContent)");
+    browser.screenshot("shop");
+
+    assertThat(run("return inside('viewer').textContent")).isEqualTo("<b>ann");
+    assertThat(run("return getComputedStyle(inside('seek')).backgroundImage"))
+        .asString()
+        .contains("rgb(249, 115, 22)");
+    // Neither page's styles reach the other's heading, and the shop's history is its own.
+    assertThat(
+            run(
+                "return [inside('title'), document.querySelector('h1')].map(it => getComputedStyle(it).color)"))
+        .isEqualTo(List.of("rgb(255, 255, 255)", "rgb(194, 65, 12)"));
+    assertThat(run("return [history.state === null, document.title, stage.offsetHeight]"))
+        .isEqualTo(List.of(true, "Example shop", 342L));
+
+    Launched.lumen(folder, "revoke", "cluster.yaml", "--viewer", "<b>ann").exitsWith(0);
+    browser.awaitTrue("inside('error-heading').textContent === 'This order has been refunded'");
+    browser.awaitText("#status", "stopped");
+  }
+
+  @Test
+  void aHostDrivesThePlayerHearsItsEventsAndTakesItAway() {
+    run(
+        """
+        window.player = await watch('bob', { paused: true, startMs: 2000, muted: true, controls: false });
+        window.heard = [];
+        for (const [name, read] of [['statechange', () => player.state], ['lookchange', () => player.gaze.yaw], ['volumechange', () => player.volume]]) {
+          player.addEventListener(name, () => heard.push(`${name} ${read()}`));
+        }
+        player.seek(3000); // Before any site has answered.
+        """);
+    browser.awaitTrue("player.state === 'paused' && player.durationMs === 8000");
+    assertThat(run("return [player.positionMs, player.muted, inside('play').checkVisibility()]"))
+        .isEqualTo(List.of(3_000L, true, false));
+
+    // Keys are the shop's until the player has the focus.
+    new Actions(browser.driver).sendKeys(Keys.ARROW_RIGHT).perform();
+    run("player.look({ yaw: player.gaze.yaw + 400 }); player.volume = 0.5; player.play()");
+    browser.awaitTrue("player.state === 'ended'");
+    browser.find("#stage").click();
+    new Actions(browser.driver).sendKeys(Keys.ARROW_RIGHT).perform();
+    browser.await(
+        () ->
+            assertThat(browser.strings("return heard"))
+                .contains("lookchange 40", "volumechange 0.5")
+                .containsSubsequence("statechange playing", "statechange ended", "lookchange 45"));
+    assertThat(run("return inside('notice').textContent")).asString().contains("has ended");
+
+    run("player.play(); player.pause(); player.seek(5000); player.destroy()");
+    browser.awaitTrue("sockets.every(it => it.readyState === WebSocket.CLOSED)");
+    assertThat(run("return stage.children.length")).isEqualTo(0L);
+    assertThat(run("return (await watch('bob', { paused: true })).positionMs")).isEqualTo(5_000L);
+  }
+
+  @Test
+  void aPlayerThatHasGivenWayGoesOnWithoutReloadingTheShop() throws Exception {
+    // A replay would make a player the newer one, so these play a longer show than the shop's.
+    run("window.longer = { ticket: '" + cluster.ticket("cy") + "' }");
+    run("window.first = await watch('cy', longer)");
+    browser.awaitTrue("first.positionMs > 1000");
+    run("window.second = await watch('cy', longer, document.getElementById('status'))");
+    browser.awaitTrue("first.error?.kind === 'watching-elsewhere' && first.state === 'stopped'");
+
+    run("inside('error-action').click()");
+    browser.awaitTrue("first.state === 'playing' && second.error?.kind === 'watching-elsewhere'");
+  }
+
+  @Test
+  void aTicketForAPartPlaysAndCountsOnlyThat() throws Exception {
+    String ticket =
+        Launched.lumen(folder, "ticket", "cluster.yaml", "film", "di", "--from-s=3", "--until-s=6")
+            .exitsWith(0);
+    run("window.player = await watch('di', { paused: true, ticket: '" + ticket.strip() + "' })");
+    browser.awaitTrue("player.positionMs === 3000 && inside('time').textContent === '0:00 / 0:03'");
+    run("player.play()");
+    browser.awaitTrue("player.state === 'ended' && inside('time').textContent === '0:03 / 0:03'");
+    assertThat(run("player.play(); return [player.positionMs, player.durationMs]"))
+        .isEqualTo(List.of(3_000L, 6_000L));
+  }
+
+  @Test
+  void aHostsMistakeIsNamedAndABadTicketIsAnEvent() {
+    String script =
+        """
+        const { mount } = await import('/lumen.js');
+        const said = [{}, { tiket: 'x' }, { ticket: 'x', volume: 2 }, { ticket: 'x', words: { plai: 'y' } }].map(options => {
+          try { mount(stage, options); } catch (error) { return error.message; }
+        });
+        const player = mount(stage, { ticket: 'x', sites: ['wss://a.invalid'] });
+        await new Promise(heard => player.addEventListener('error', heard));
+        return [...said, player.error.kind, stage.children.length];
+        """;
+    assertThat(run(script))
+        .isEqualTo(
+            List.of(
+                "The Lumen player needs either 'ticket' and 'sites', or 'link'.",
+                "The Lumen player has no option 'tiket'.",
+                "The option 'volume' must be a number from 0 to 1.",
+                "The Lumen player has no word 'plai'.",
+                "bad-ticket",
+                1L));
+  }
+
+  private static @Nullable Object run(String script) {
+    return browser.driver.executeScript("return (async () => {" + script + "})()");
+  }
+}
