@@ -190,6 +190,14 @@ public record ClusterFile(
     return ids(registrarGroups);
   }
 
+  /**
+   * The groups of registrars after the first, which decide to which group a viewer falls. The first
+   * is replaced only once it has stopped, so its ids do not matter for that.
+   */
+  public List<Set<String>> laterGroups() {
+    return registrarIds().stream().skip(1).map(Set::copyOf).toList();
+  }
+
   public List<List<String>> traceIds() {
     return ids(traceGroups);
   }

@@ -1,5 +1,9 @@
 package com.lumendome.config;
 
+import java.util.List;
+import java.util.Set;
+import java.nio.file.Path;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -58,6 +62,16 @@ public record MapEdition(String cluster, long index, int version, String packed)
   @JsonIgnore
   public boolean isFounding() {
     return version > 0 && yaml().startsWith(FOUNDING);
+  }
+
+  /** See {@link ClusterFile#laterGroups}. Only a whole map has any. */
+  public List<Set<String>> laterGroups() {
+    return YamlValue.parse(yaml(), "the cluster's map " + version, Path.of("."))
+        .items("registrar_groups")
+        .stream()
+        .skip(1)
+        .map(group -> group.items("members").stream().map(it -> it.get("id").text()).collect(Collectors.toSet()))
+        .toList();
   }
 
   /** Whether this is the map of that file, as it is written. */

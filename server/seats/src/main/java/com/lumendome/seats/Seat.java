@@ -28,8 +28,7 @@ public final class Seat {
   long claimedAtUs;
 
   final GroupClient group;
-  private final GroupClient firstGroup;
-  private final long grantsFromUs;
+  private final SeatKeeper keeper;
   private boolean renewing = true;
   private long winner = -1;
   private long winnerForgottenUs = NEVER;
@@ -53,15 +52,13 @@ public final class Seat {
       long nonce,
       Majority yeses,
       GroupClient group,
-      GroupClient firstGroup,
-      long grantsFromUs) {
+      SeatKeeper keeper) {
     this.key = key;
     this.counter = counter;
     this.nonce = nonce;
     this.yeses = yeses;
     this.group = group;
-    this.firstGroup = firstGroup;
-    this.grantsFromUs = grantsFromUs;
+    this.keeper = keeper;
     outrankedSinceUs = new long[group.members()];
     Arrays.fill(outrankedSinceUs, NEVER);
   }
@@ -69,9 +66,8 @@ public final class Seat {
   /** Whether no other site can hold this viewer's seat at any time in the span. */
   public boolean covers(long fromUs, long untilUs) {
     return renewing
-        && fromUs >= grantsFromUs
         && yeses.covers(fromUs, untilUs)
-        && firstGroup.confirmsMap(fromUs, untilUs);
+        && keeper.mayGrant(fromUs, untilUs);
   }
 
   /**
@@ -103,9 +99,9 @@ public final class Seat {
     return nowUs < rankedUntilUs ? counter : 0;
   }
 
-  /** Whether the registrars that this seat needs have given no majority of answers for a lease. */
+  /** Whether the registrars that this seat needs have given no majority of answers for a lease, or nobody vouches for the site's list of them. */
   public boolean unreachable(long nowUs) {
-    return group.unreachable(nowUs) || firstGroup.unreachable(nowUs);
+    return group.unreachable(nowUs) || keeper.lacksVoucher(nowUs);
   }
 
   boolean isWatched(long nowUs) {

@@ -26,10 +26,11 @@ public final class SeatKeeper implements PeerMachine {
   private final long grantsFromUs;
   private final List<GroupClient> groups = new ArrayList<>();
   private final Map<String, GroupClient> groupOfRegistrar = new HashMap<>();
+  private Voucher voucher = Voucher.LOG;
   private long mapMismatches;
 
   /**
-   * Starts with no seats.
+   * Starts with no seats, and takes its map for the log's until it is {@link #vouchedBy told} otherwise.
    *
    * @param incarnation random, and new at every start of the site
    */
@@ -59,7 +60,7 @@ public final class SeatKeeper implements PeerMachine {
     Seat earlier = group.seatOf(key);
     Majority yeses = new Majority(map.groups().get(index).size());
     Seat seat =
-        new Seat(key, Math.max(0, counter), nonce, yeses, group, groups.getFirst(), grantsFromUs);
+        new Seat(key, Math.max(0, counter), nonce, yeses, group, this);
     if (earlier != null && earlier.renewing()) {
       if (earlier.newerThan(seat)) {
         end(seat, earlier);
@@ -69,6 +70,28 @@ public final class SeatKeeper implements PeerMachine {
     }
     group.add(seat, nowUs);
     return seat;
+  }
+
+  public void vouchedBy(Voucher latest) {
+    voucher = latest;
+  }
+
+  /** Whether a seat's yeses count in that span. */
+  boolean mayGrant(long fromUs, long untilUs) {
+    return fromUs >= grantsFromUs
+        && switch (voucher) {
+          case LOG -> true;
+          case FIRST_GROUP -> groups.getFirst().confirmsMap(fromUs, untilUs);
+          case NOBODY -> false;
+        };
+  }
+
+  boolean lacksVoucher(long nowUs) {
+    return switch (voucher) {
+      case LOG -> false;
+      case FIRST_GROUP -> groups.getFirst().unreachable(nowUs);
+      case NOBODY -> true;
+    };
   }
 
   private static void end(Seat loser, Seat winner) {
@@ -137,8 +160,8 @@ public final class SeatKeeper implements PeerMachine {
   }
 
   /** Whether no viewer at all can be seated. */
-  public boolean firstGroupIsUnreachable(long nowUs) {
-    return groups.getFirst().unreachable(nowUs);
+  public boolean seatsNobody(long nowUs) {
+    return lacksVoucher(nowUs) || groups.stream().allMatch(group -> group.unreachable(nowUs));
   }
 
   /** The members of each group of which no majority has answered for a lease. */

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
  * Which registrars decide which viewers' seats, and how long a seat lasts. Sites and registrars
  * work together only if their maps are equal.
  *
- * @param groups registrar names; the first group also decides which map is in service
+ * @param groups registrar names. A {@link Voucher} says whether this list is the one in force
  */
 public record SeatMap(List<List<String>> groups, long leaseUs) {
   /**

@@ -39,7 +39,7 @@ class MapChangeTest {
     }
   }
 
-  /** Nodes take up the new map one by one, in any order, while each viewer is at two sites. */
+  /** Before the log has a list. Nodes take up the new map in any order, while each viewer is at two sites. */
   @Property(tries = 200)
   void theOldMapIsOutOfServiceBeforeTheNewOneGrants(@ForAll long seed) {
     SeatWorld world = new SeatWorld(seed);
@@ -50,6 +50,8 @@ class MapChangeTest {
     world.registrars(before);
     Node oldSite = world.site("old", before, 1);
     Node newSite = world.site("new", after, 1);
+    oldSite.keeper().vouchedBy(Voucher.FIRST_GROUP);
+    newSite.keeper().vouchedBy(Voucher.FIRST_GROUP);
     List<Seat> oldSeats = claimEight(oldSite);
     List<Seat> newSeats = claimEight(newSite);
     world.run(2_000 * MS);

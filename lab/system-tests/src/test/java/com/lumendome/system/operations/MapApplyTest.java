@@ -134,6 +134,11 @@ class MapApplyTest {
     assertThatThrownBy(() -> MapClient.atStart(ClusterFile.read(operators), "r0", operators))
         .hasMessageContaining("lumen map apply");
 
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(layout.member("s1").address().resolve());
+      assertThat(InProcess.lumen(operators, 2, "map apply")).contains("seat them twice").endsWith("s1");
+    }
+
     assertThat(InProcess.lumen(operators, 3, "map apply"))
         .contains("r0: added", "registrar_groups needs a restart of registrar1");
 

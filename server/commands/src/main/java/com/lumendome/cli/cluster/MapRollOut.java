@@ -1,5 +1,6 @@
 package com.lumendome.cli.cluster;
 
+import com.lumendome.config.SiteSpec;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapChanges;
@@ -127,11 +128,24 @@ final class MapRollOut implements AutoCloseable {
     refuseIfAny(
         StarvedMachines.among(survey.statuses(), running(), next),
         "the map would leave machines too little of the link for their viewers' base layers; add fewer machines at a time, wait for a quiet hour, or drain them first");
-    if (!ids(MapChanges::resharing).isEmpty()) {
+    if (!firstFor().isEmpty()) {
       refuseIfAny(
           mayRun.stream().filter(id -> running().member(id).role().servesShows()).toList(),
-          "a site's link is divided anew, and a machine that caught up from one of these silent nodes could overfill it; name them with --stopped if they are not running");
+          (regroupsViewers() ? "viewers fall to other registrars, and a site that kept the old groups, or caught up from one of these silent nodes, could seat them twice"
+          : "a site's link is divided anew, and a machine that caught up from one of these silent nodes could overfill it") + "; name them with --stopped if they are not running");
     }
+  }
+
+  /** The machines that must give something up before the map may be confirmed. */
+  private List<String> firstFor() {
+    return regroupsViewers()
+        ? running().sites().stream().map(SiteSpec::id).filter(id -> next.find(id).isPresent()).toList()
+        : ids(MapChanges::resharing);
+  }
+
+  private boolean regroupsViewers() {
+    return Stream.of(committed.general(), committed.latest())
+        .anyMatch(edition -> edition.isWhole() && !edition.laterGroups().equals(next.laterGroups()));
   }
 
   /** Commits the map, waits until the nodes run on it, and returns what is left to do. */
@@ -139,7 +153,7 @@ final class MapRollOut implements AutoCloseable {
     if (!repeats) {
       int version = committed.latest().version() + 1;
       String packed = MapEdition.pack(next);
-      List<String> firstFor = ids(MapChanges::resharing);
+      List<String> firstFor = firstFor();
       long index = MapState.propose(log, version, packed, firstFor).join().orThrow().index();
       MapEdition edition = new MapEdition(committed.latest().cluster(), index, version, packed);
       committed = new MapState.Editions(committed.general(), edition, firstFor);
@@ -182,7 +196,7 @@ final class MapRollOut implements AutoCloseable {
   }
 
   /**
-   * Shares may rise only once they have fallen everywhere. A machine that starts on an old disk may
+   * Shares may rise only once they have fallen everywhere, and new groups may seat viewers only once no site goes by the old ones. A machine that starts on an old disk may
    * catch up from any origin or site, so each of those must have the map in its copy of the log.
    */
   private List<String> confirmDivision(List<String> stopped) throws InterruptedException {

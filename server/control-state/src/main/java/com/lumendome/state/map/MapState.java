@@ -17,8 +17,8 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cluster's map, as a part of the control state. A map that changes how machines share a link
- * goes first to those machines alone. The other nodes get it once those have confirmed it, and so
+ * The cluster's map, as a part of the control state. A map that changes how machines share a link,
+ * or the groups of registrars, goes first to the machines that it concerns. The other nodes get it once those have confirmed it, and so
  * trust no new machine before the old ones have made room for it.
  */
 public final class MapState implements ControlPart {

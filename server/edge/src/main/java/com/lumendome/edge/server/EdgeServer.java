@@ -1,5 +1,6 @@
 package com.lumendome.edge.server;
 
+import com.lumendome.seats.Voucher;
 import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
@@ -62,6 +63,7 @@ public final class EdgeServer {
   private final SiteDriver driver;
   private final SiteAssembly assembly;
   private final ShareFollower share;
+  private final GroupsFollower groups;
   private final Drain drain;
   private final ViewerMeters meters;
   private final long grantsFromUs;
@@ -114,6 +116,7 @@ public final class EdgeServer {
             record,
             node.metrics());
     driver.site().share(MachineShare.NONE);
+    driver.site().seatsVouchedBy(Voucher.NOBODY);
     meters = new ViewerMeters(node.metrics());
     FrontDoor door = new FrontDoor(node);
     assembly =
@@ -128,6 +131,11 @@ public final class EdgeServer {
             access.log(),
             node::cluster,
             latest -> node.loop().execute(_ -> driver.site().share(latest)));
+    groups =
+        new GroupsFollower(
+            node.cluster().laterGroups(),
+            access.log(),
+            voucher -> node.loop().execute(_ -> driver.site().seatsVouchedBy(voucher)));
     door.findShowsWith(
         title -> access.log().part(ShowCatalogue.KIND).onSale(title).map(ShowEntry::id));
 
@@ -181,6 +189,7 @@ public final class EdgeServer {
         });
     node.start();
     node.loop().start(assembly.machine(driver), driver.site().tickUs());
+    groups.start();
     share.start();
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(
@@ -213,6 +222,7 @@ public final class EdgeServer {
     SitePlan plan = new SitePlan(cluster, node.id());
     SiteSurroundings surroundings = plan.surroundings();
     node.loop().execute(_ -> assembly.follow(surroundings));
+    groups.update();
     share.update();
     node.loop().execute(_ -> driver.site().traceGroups(cluster.openTraceIds()));
   }

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.seats.Voucher;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
@@ -390,6 +391,10 @@ public final class Site implements PeerMachine {
     admission.resize(latest);
   }
 
+  public void seatsVouchedBy(Voucher voucher) {
+    seats.vouchedBy(voucher);
+  }
+
   public MachineShare share() {
     return share;
   }
@@ -583,8 +588,9 @@ public final class Site implements PeerMachine {
   public void keepUp(long nowUs) {
     shards.step(shard -> shard.review(nowUs));
     shards.all().forEach(shard -> shard.finished.forEach(it -> review(it, nowUs)));
-    cutOff = shards.mostlyCutOff();
-    reachesRegistrars = !seats.firstGroupIsUnreachable(nowUs);
+    reachesRegistrars = !seats.seatsNobody(nowUs);
+    // A group that is lost is lost to every site, and says nothing of this one.
+    cutOff = !reachesRegistrars && shards.mostlyCutOff();
     hasHeardRegistrars = hasHeardRegistrars || seats.firstGroupAnswers(nowUs);
     roster.tick(nowUs);
     seats.tick(nowUs);

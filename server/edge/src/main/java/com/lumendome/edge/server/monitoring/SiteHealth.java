@@ -112,20 +112,19 @@ public final class SiteHealth implements AutoCloseable {
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();
     lookAtSiblings(contact.silentSiblings());
-    hasHadRegistrars |=
-        contact.atUs() > judgedFromUs && !contact.unreachable().contains(groups.getFirst());
+    boolean lacksAll = contact.unreachable().size() == groups.size();
+    hasHadRegistrars |= contact.atUs() > judgedFromUs && !lacksAll;
     for (List<String> group : groups) {
       String part = "the registrar group " + String.join(", ", group);
       if (!failsLong(part, contact.unreachable().contains(group))) {
         continue;
       }
-      boolean first = group.equals(groups.getFirst());
       String why =
           "no majority answers, so %s viewers get only base layer"
-              .formatted(first ? "all" : "some");
+              .formatted(lacksAll ? "all" : "some");
       // If the registrars themselves are down, a balancer must still have a site to send viewers
       // to.
-      if (first && hasHadRegistrars && contact.othersMayDoBetter()) {
+      if (lacksAll && hasHadRegistrars && contact.othersMayDoBetter()) {
         node.parts().isSilentAndStopsNode(part, why);
       } else {
         node.parts().isSilent(part, why);
