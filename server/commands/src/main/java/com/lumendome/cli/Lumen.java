@@ -9,7 +9,7 @@ import com.lumendome.cli.cluster.ControlCommand;
 import com.lumendome.cli.cluster.DrainCommand;
 import com.lumendome.cli.cluster.InitCommand;
 import com.lumendome.cli.cluster.MapCommand;
-import com.lumendome.cli.cluster.RestartCommand;
+import com.lumendome.cli.rollout.RestartCommand;
 import com.lumendome.cli.cluster.StatusCommand;
 import com.lumendome.cli.cluster.TargetsCommand;
 import com.lumendome.cli.cluster.UpCommand;

@@ -112,6 +112,27 @@ public final class KeyMaker {
     return keys.tokenFile(privilege);
   }
 
+  /** As {@link #replaceToken}, but earlier ones work until {@link #retireTokens}. */
+  public Path addToken(Privilege privilege) throws IOException {
+    String token = newToken();
+    writePublic(
+        privilege.digestsFile(),
+        Stream.concat(keys.tokenDigests(privilege).stream(), Stream.of(Digest.of(token.getBytes(UTF_8))))
+            .map(digest -> digest + "\n")
+            .collect(Collectors.joining()));
+    writePrivate(privilege.tokenFile, token + "\n");
+    return keys.tokenFile(privilege);
+  }
+
+  /** Leaves only the credential that is in the folder, and returns how many others there were. */
+  public long retireTokens(Privilege privilege) throws IOException {
+    String token = Keys.read(keys.tokenFile(privilege), Keys::filled);
+    Digest kept = Digest.of(token.getBytes(UTF_8));
+    long others = keys.tokenDigests(privilege).stream().filter(it -> !it.equals(kept)).count();
+    writeDigest(privilege, token);
+    return others;
+  }
+
   /**
    * Makes {@code target} hold what these nodes need, and no other key: those that an earlier export
    * left there are deleted, and returned. Files that are no keys stay.
@@ -171,15 +192,7 @@ public final class KeyMaker {
     }
     if (Files.notExists(keys.tokenFile(Privilege.OPERATOR))) {
       // Others may be using copies of the lost one, so it stays good beside the new.
-      String token = newToken();
-      writePublic(
-          Privilege.OPERATOR.digestsFile(),
-          Stream.concat(
-                  keys.tokenDigests(Privilege.OPERATOR).stream(),
-                  Stream.of(Digest.of(token.getBytes(UTF_8))))
-              .map(digest -> digest + "\n")
-              .collect(Collectors.joining()));
-      writePrivate(Privilege.OPERATOR.tokenFile, token + "\n");
+      addToken(Privilege.OPERATOR);
     }
   }
 

@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param end of its certificate or of the authority's, whichever is sooner
  */
-public record NodeTls(SslContext server, SslContext client, CertificateEnd end) {
+public record NodeTls(SslContext server, SslContext client, CertificateEnd end, String serial) {
   private static final String ADVICE = "; replace it with 'lumen keys rotate-nodes'";
   private static final Duration CLOCK_POLL = Duration.ofMillis(500);
   private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
@@ -32,7 +32,8 @@ public record NodeTls(SslContext server, SslContext client, CertificateEnd end) 
     return new NodeTls(
         Tls.nodeServer(own, authorities),
         Tls.nodeClient(own, authorities),
-        Collections.min(List.of(ownEnd, authorityEnd)));
+        Collections.min(List.of(ownEnd, authorityEnd)),
+ KeysInUse.serialOf(own.certificate()));
   }
 
   /**

@@ -372,6 +372,7 @@ public final class Node implements AutoCloseable {
         config.settingsDigest(),
         config.mapUsed(),
         addressRanges,
+        membership().keysInUse(),
         detail.call());
   }
 

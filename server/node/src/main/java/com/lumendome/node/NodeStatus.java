@@ -1,5 +1,6 @@
 package com.lumendome.node;
 
+import com.lumendome.keys.KeysInUse;
 import com.lumendome.config.ClusterFile;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     its machine
  * @param map the one that it runs on
  * @param addressRanges the digest of the table by which an origin or a site routes
+ * @param keys absent before release 0.7.0
  * @param detail figures that depend on the role
  */
 public record NodeStatus(
@@ -31,6 +33,7 @@ public record NodeStatus(
     String settings,
     MapUsed map,
     @Nullable String addressRanges,
+    @Nullable KeysInUse keys,
     Object detail) {
   public static final String PATH = "/v1/status";
 

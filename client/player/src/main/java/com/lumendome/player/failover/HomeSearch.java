@@ -56,7 +56,7 @@ public final class HomeSearch {
     while (!waiting.isEmpty() && (nowUs >= nextAtUs || dials.isEmpty())) {
       nextAtUs = nowUs + (races == 0 ? NEXT_SITE_US : dials.isEmpty() ? HEAD_START_US : 0);
       String address = waiting.remove();
-      // As a standby, so that a site of 0.5.0 answers at once and admits nobody.
+      // As a standby, so that a ticket which opens later is not counted as refused.
       Hello hello =
           opener.hello(0, Hello.Need.NEWCOMER, nowUs).with(Set.of(Ability.STANDBY, Ability.ROUTE));
       dials.put(opener.dial(address, hello), new Dial(address, nowUs));

@@ -1,5 +1,7 @@
 package com.lumendome.lab.scenario;
 
+import com.lumendome.routing.RollOutPlan;
+import java.util.stream.IntStream;
 import com.lumendome.config.YamlValue;
 import com.lumendome.lab.scenario.Fault.Direction;
 import com.lumendome.lab.scenario.Fault.From;
@@ -26,6 +28,7 @@ final class FaultList {
   private final Map<String, List<String>> machinesByName = new HashMap<>();
   private final List<String> otherNodes;
   private final List<String> registrars;
+  private final RollOutPlan plan;
   private final Map<String, Long> slowUntilUs = new HashMap<>();
   private final Map<String, Long> noisyUntilUs = new HashMap<>();
   private final Set<String> down = new HashSet<>();
@@ -43,14 +46,35 @@ final class FaultList {
     }
     sites.forEach(site -> machinesByName.put(site.machines().site(), site.machines().ids()));
     this.otherNodes = backend.nodes();
+    this.plan = new RollOutPlan(Scenario.fleetMapOf(sites), backend.registrars(), backend.traceStores(), backend.origins());
     this.registrars = backend.registrars().stream().flatMap(List::stream).toList();
   }
 
   List<Fault> read(YamlValue list) {
     return list.items().stream()
-        .sorted(Comparator.comparingLong(entry -> microseconds(entry.get("at_s"))))
-        .flatMap(entry -> targets(entry).stream().map(id -> inSequence(entry, fault(entry, id))))
+        .flatMap(entry -> faults(entry).map(fault -> Map.entry(entry, fault)))
+        .sorted(Comparator.comparingLong(it -> it.getValue().atUs()))
+        .map(it -> inSequence(it.getKey(), it.getValue()))
         .toList();
+  }
+
+  private Stream<Fault> faults(YamlValue entry) {
+    return entry.get("do").text().equalsIgnoreCase("roll_out")
+        ? rollOut(entry.only("at_s", "do", "wave_s"))
+        : targets(entry).stream().map(id -> fault(entry, id));
+  }
+
+  /** The waves of {@code lumen restart}, at fixed times. */
+  private Stream<Fault> rollOut(YamlValue entry) {
+    List<List<String>> waves = plan.waves(plan.everyNode(), plan.usualEdgesAtOnce());
+    long atUs = microseconds(entry.get("at_s"));
+    long waveUs = Math.round(ScenarioReader.positive(entry.get("wave_s"), Manifest.MAX_SEGMENTS) * 1e6);
+    if (atUs + waves.size() * waveUs > durationUs) {
+      throw entry.error("its %d waves end after the run".formatted(waves.size()));
+    }
+    return IntStream.range(0, waves.size())
+        .boxed()
+        .flatMap(wave -> waves.get(wave).stream().map(id -> new Fault.Restart(atUs + wave * waveUs, id, true)));
   }
 
   /** A fault on a region, or on a site of several machines, befalls them all. */
@@ -116,7 +140,7 @@ final class FaultList {
           throw verb.error(
               "'"
                   + verb.text()
-                  + "' is not crash, restart, wipe, rollback, pause, noisy_host, isolate, drain or slow_disk");
+                  + "' is not crash, restart, wipe, rollback, pause, noisy_host, isolate, drain, slow_disk or roll_out");
     };
   }
 

@@ -377,6 +377,10 @@ public record Scenario(
 
   /** Each call makes a new one. */
   public FleetMap fleetMap() {
+    return fleetMapOf(sites);
+  }
+
+  static FleetMap fleetMapOf(List<Site> sites) {
     return new FleetMap(
         sites.stream()
             .map(

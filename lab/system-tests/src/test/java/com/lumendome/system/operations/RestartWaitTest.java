@@ -144,6 +144,7 @@ class RestartWaitTest {
         "",
         null,
         null,
+        null,
         Map.of());
   }
 

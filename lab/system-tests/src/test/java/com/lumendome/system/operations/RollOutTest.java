@@ -1,11 +1,14 @@
 package com.lumendome.system.operations;
 
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.Privilege;
+import com.lumendome.transport.peers.Membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.cli.cluster.RestartCommand;
+import com.lumendome.cli.cluster.RestartRoute;
 import com.lumendome.cli.cluster.StartChecks;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.DataFolder;
@@ -54,7 +57,7 @@ class RollOutTest {
   void aLinkThatIsTooThinStopsTheRollOutAndTheRestart() throws IOException {
     try (Node site = new Node(file, "s1", Role.EDGE);
         OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(30))) {
-      RestartCommand.addRoute(site, file);
+      RestartRoute.addTo(site, file);
       site.start();
       set("link_mbps", "0.1");
 
@@ -108,6 +111,45 @@ class RollOutTest {
     } finally {
       nodes.forEach(Node::close);
     }
+  }
+
+  @Test
+  void statusNamesTheNodesThatNewKeysHaveNotReached(@TempDir Path machine) throws IOException {
+    Path machinesFile = Files.copy(file, machine.resolve("cluster.yaml"));
+    Runnable copyKeys = () -> InProcess.lumen(file, 0, "keys export", "origin1", "--out", machine + "/keys");
+    copyKeys.run();
+    List<Node> nodes = new ArrayList<>();
+    try {
+      for (Member member : cluster.members()) {
+        nodes.add(new Node(member.id().equals("origin1") ? machinesFile : file, member.id(), member.role()));
+        nodes.getLast().start();
+      }
+      Membership origin = nodes.getFirst().membership();
+      Path tokenFile = new Keys(cluster.settings().keys()).tokenFile(Privilege.TICKETS);
+      String old = Files.readString(tokenFile).strip();
+      assertThat(origin.privilegeOf(old)).contains(Privilege.TICKETS);
+
+      InProcess.lumen(file, 0, "keys rotate-nodes");
+      InProcess.lumen(file, 0, "keys rotate-operator", "--credential=tickets", "--keep-old");
+      awaitStatus(3, "or another than this keys folder: origin1.", "this keys folder lists: origin1.");
+      copyKeys.run();
+      awaitStatus(0, "9 of 9");
+      String fresh = Files.readString(tokenFile).strip();
+      assertThat(List.of(old, fresh)).doesNotHaveDuplicates().allMatch(it -> nodes.getFirst().membership().privilegeOf(it).isPresent());
+
+      assertThat(InProcess.lumen(file, 0, "keys retire-operator", "--credential=tickets")).contains("credentials: 1");
+      awaitStatus(3, "this keys folder lists: origin1.");
+      copyKeys.run();
+      awaitStatus(0, "9 of 9");
+      assertThat(nodes.getFirst().membership().privilegeOf(old)).isEmpty();
+      assertThat(nodes.getFirst().membership().privilegeOf(fresh)).isPresent();
+    } finally {
+      nodes.forEach(Node::close);
+    }
+  }
+
+  private void awaitStatus(int exitStatus, String... words) {
+    await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(InProcess.lumen(file, exitStatus, "status")).contains(words));
   }
 
   private void set(String key, String value) throws IOException {

@@ -186,12 +186,29 @@ public final class KeysCommand {
               defaultValue = "operator",
               paramLabel = "WHICH",
               description = "One of ${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}.")
+          Privilege privilege,
+      @Option(names = "--keep-old", description = "Nodes take the old one too, until 'keys retire-operator'.")
+          boolean keepsOld)
+      throws IOException {
+    ClusterFile cluster = read(clusterFile);
+    KeyMaker maker = maker(cluster);
+    Path file = keepsOld ? maker.addToken(privilege) : maker.replaceToken(privilege);
+    spec.commandLine().getOut().println("The new credential is in " + file);
+    sayWhatIsLeft(cluster);
+  }
+
+  @Command(name = "retire-operator", description = "Ends the credentials that 'rotate-operator --keep-old' has kept.")
+  void retireOperator(
+      @Mixin ClusterArgument clusterFile,
+      @Option(
+              names = "--credential",
+              defaultValue = "operator",
+              paramLabel = "WHICH",
+              description = "One of ${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}.")
           Privilege privilege)
       throws IOException {
     ClusterFile cluster = read(clusterFile);
-    spec.commandLine()
-        .getOut()
-        .println("The new credential is in " + maker(cluster).replaceToken(privilege));
+    spec.commandLine().getOut().println("Retired credentials: " + maker(cluster).retireTokens(privilege));
     sayWhatIsLeft(cluster);
   }
 

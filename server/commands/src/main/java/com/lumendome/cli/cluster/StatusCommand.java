@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "status",
     description =
-        "Shows how every node is. Exits with 3 unless all are ready, and run on this file.")
+        "Shows how every node is. Exits with 3 unless all are ready, and run on this file and these keys.")
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int CERTIFICATE_WARNING_DAYS = 30;
@@ -54,7 +54,8 @@ public final class StatusCommand implements Callable<Integer> {
     List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
     if (!withOtherSettings(answers, settings).isEmpty()
         || !ignoringAnEdit(answers).isEmpty()
-        || otherRanges(cluster, answers).isPresent()) {
+        || otherRanges(cluster, answers).isPresent()
+        || !KeysSurvey.mismatches(cluster, new MapSurvey(answers)).isEmpty()) {
       // The file may have been saved a moment ago.
       Thread.sleep(Node.REFRESH_PERIOD.plusMillis(500));
       answers = ask(cluster);
@@ -85,6 +86,8 @@ public final class StatusCommand implements Callable<Integer> {
     }
     Optional<String> ranges = otherRanges(cluster, answers);
     ranges.ifPresent(why -> spec.commandLine().getErr().println("lumen: " + why));
+    List<String> oldKeys = KeysSurvey.mismatches(cluster, new MapSurvey(answers));
+    oldKeys.forEach(why -> spec.commandLine().getErr().println("lumen: " + why));
     if (clusterFile.hasMistake()) {
       return ExitStatus.BAD_INPUT;
     }
@@ -92,6 +95,7 @@ public final class StatusCommand implements Callable<Integer> {
             && others.isEmpty()
             && behind.isEmpty()
             && ranges.isEmpty()
+            && oldKeys.isEmpty()
             && !clusterFile.hasUnappliedEdit()
         ? ExitStatus.OK
         : ExitStatus.FAILED;

@@ -1,6 +1,6 @@
 package com.lumendome.cli.nodes;
 
-import com.lumendome.cli.cluster.RestartCommand;
+import com.lumendome.cli.cluster.RestartRoute;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.config.Role;
 import com.lumendome.host.Background;
@@ -34,7 +34,7 @@ public final class NodeArguments {
     LogQueue.install();
     Background.endProcessOnBug();
     Node node = new Node(file, id, role);
-    RestartCommand.addRoute(node, file);
+    RestartRoute.addTo(node, file);
 
     return node;
   }

@@ -1,5 +1,10 @@
 package com.lumendome.cli.upgrade;
 
+import com.lumendome.cli.rollout.RollOut;
+import com.lumendome.cli.rollout.RollOutOptions;
+import java.util.List;
+import java.util.Optional;
+import com.lumendome.media.BadInputException;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.config.ClusterFile;
@@ -19,10 +24,43 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "upgrade",
-    description = "Ends an upgrade from an earlier release.",
-    subcommands = UpgradeCommand.Finish.class)
+    description = "Upgrades a running cluster to this release.",
+    subcommands = {UpgradeCommand.Nodes.class, UpgradeCommand.Finish.class})
 public final class UpgradeCommand {
   private UpgradeCommand() {}
+
+  @Command(
+      name = "nodes",
+      description = "Restarts, in waves, every node that runs another release than this. It is safe to repeat.")
+  static final class Nodes implements Callable<Integer> {
+    @Mixin private ClusterArgument clusterFile;
+    @Mixin private RollOutOptions options;
+
+    @Option(names = "--finish", description = "Then do as 'upgrade finish', from which there is no way back.")
+    private boolean finishes;
+
+    @Spec private CommandSpec spec;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      ClusterFile cluster = clusterFile.read();
+      PrintWriter out = spec.commandLine().getOut();
+      try (RollOut rollOut = new RollOut(cluster, options, Optional.of(Node.VERSION), out::println)) {
+        if (finishes && !rollOut.skipped().isEmpty()) {
+          throw new BadInputException("--finish needs every node. Leave it out, and then run 'lumen upgrade finish --stopped ID'");
+        }
+        rollOut.run(List.of(), node -> Node.VERSION.equals(node.version()));
+        if (rollOut.isDryRun()) {
+          out.println("Nothing was changed.");
+        } else if (finishes) {
+          finish(cluster, Set.of(), false, out);
+        } else {
+          out.printf("Every node%s runs %s. Next: lumen upgrade finish%n", rollOut.skipped().isEmpty() ? "" : " but the skipped", Node.VERSION);
+        }
+      }
+      return ExitStatus.OK;
+    }
+  }
 
   @Command(
       name = "finish",
@@ -47,7 +85,12 @@ public final class UpgradeCommand {
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.read();
       stopped.forEach(cluster::member);
-      PrintWriter out = spec.commandLine().getOut();
+      finish(cluster, stopped, dryRun, spec.commandLine().getOut());
+      return ExitStatus.OK;
+    }
+  }
+
+  private static void finish(ClusterFile cluster, Set<String> stopped, boolean dryRun, PrintWriter out) throws IOException {
       try (OperatorClient nodes = new OperatorClient(cluster, UpgradeRun.SILENCE);
           ControlClient log = new ControlClient(cluster)) {
         UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, out::println);
@@ -59,7 +102,5 @@ public final class UpgradeCommand {
           out.println("The upgrade to " + Node.VERSION + " is finished.");
         }
       }
-      return ExitStatus.OK;
-    }
   }
 }

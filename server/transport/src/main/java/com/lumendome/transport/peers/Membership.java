@@ -1,5 +1,6 @@
 package com.lumendome.transport.peers;
 
+import com.lumendome.keys.KeysInUse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.config.ClusterFile;
@@ -82,6 +83,10 @@ public final class Membership {
   public Optional<CertificateEnd> certificateEnd() {
     return Stream.concat(nodeTls.stream().map(NodeTls::end), viewerTls.stream().map(ViewerTls::end))
         .min(Comparator.naturalOrder());
+  }
+
+  public KeysInUse keysInUse() {
+    return new KeysInUse(nodeTls.map(NodeTls::serial).orElse(null), KeysInUse.nameOf(privileges.keySet()));
   }
 
   /** Compares digests, so the time that it takes says nothing about the token. */

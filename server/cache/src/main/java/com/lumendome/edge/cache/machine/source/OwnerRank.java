@@ -26,7 +26,7 @@ public enum OwnerRank {
     this.number = number;
   }
 
-  /** A site that states none, as in version 0.5.0, asks only as its last resort. */
+  /** A number that names no owner gets the rank that waits for nobody. */
   public static OwnerRank stated(int number) {
     return Stream.of(SITE, REGION, TILE, FLEET)
         .filter(it -> it.number == number)

@@ -1,0 +1,52 @@
+package com.lumendome.cli.cluster;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.KeysInUse;
+import com.lumendome.keys.Privilege;
+import com.lumendome.media.BadInputException;
+import com.lumendome.node.NodeStatus;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Finds the nodes that a new certificate or credential has not reached. */
+final class KeysSurvey {
+  private static final String ADVICE = ". Run 'lumen keys export', and copy the keys there";
+
+  private KeysSurvey() {}
+
+  /** Certificates are compared only where this machine has a copy. */
+  static List<String> mismatches(ClusterFile cluster, MapSurvey survey) {
+    Keys keys = new Keys(cluster.settings().keys());
+    List<String> certificates = new ArrayList<>();
+    List<String> credentials = new ArrayList<>();
+    try {
+      String accepted =
+          KeysInUse.nameOf(Stream.of(Privilege.values()).flatMap(it -> keys.tokenDigests(it).stream()).toList());
+      for (NodeStatus node : survey.statuses().toList()) {
+        KeysInUse used = node.keys();
+        if (used != null && !used.credentials().equals(accepted)) {
+          credentials.add(node.id());
+        }
+        if (used != null
+            && used.certificate() != null
+            && Files.exists(keys.identityFile(node.id()))
+            && !KeysInUse.serialOf(keys.identity(node.id()).certificate()).equals(used.certificate())) {
+          certificates.add(node.id());
+        }
+      }
+    } catch (BadInputException damaged) {
+      return List.of("the nodes' keys cannot be compared with these: " + damaged.getMessage());
+    }
+    List<String> lines = new ArrayList<>();
+    if (!certificates.isEmpty()) {
+      lines.add("these nodes have an old certificate, or another than this keys folder: " + String.join(", ", certificates) + ADVICE);
+    }
+    if (!credentials.isEmpty()) {
+      lines.add("these nodes take other credentials than this keys folder lists: " + String.join(", ", credentials) + ADVICE);
+    }
+    return lines;
+  }
+}
