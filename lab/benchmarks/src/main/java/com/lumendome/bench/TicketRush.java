@@ -1,5 +1,7 @@
 package com.lumendome.bench;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import com.lumendome.keys.Ticket;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Role;
@@ -48,8 +50,24 @@ import picocli.CommandLine.Option;
 final class TicketRush implements Callable<Integer> {
   private static final String ORIGIN = "origin1";
 
-  @Option(names = "--orders", description = "Of 5,000 tickets each.")
+  /** A sale reads no tile. */
+  private static final double BYTE_SCALE = 0.001;
+
+  private static final int PUBLISHED_AT_ONCE = 16;
+
+  private record Sale(TicketOffice.Issued issued, long tookNs) {}
+
+  @Option(names = "--orders", description = "How many.")
   int orders = 40;
+
+  @Option(names = "--tickets", description = "In each order.")
+  int tickets = TicketOffice.MAX_BATCH;
+
+  @Option(names = "--shows", description = "In the catalogue. Orders name them by title, a few far more often than the rest.")
+  int shows = 1;
+
+  @Option(names = "--rounds", description = "How often all that is sold. The first warms the origin's code up.")
+  int rounds = 1;
 
   @Option(names = "--at-once", description = "Orders under way.")
   int atOnce = 4;
@@ -73,11 +91,13 @@ final class TicketRush implements Callable<Integer> {
         file,
         Pattern.compile("(?m)^( +)link_mbps: .*")
             .matcher(Files.readString(file))
-            .replaceAll(_ -> "$0\n$1location: " + anywhere(random)));
+            .replaceAll(_ -> "$0\n$1location: " + anywhere(random))
+            .replaceFirst("byte_scale: .*", "byte_scale: " + BYTE_SCALE));
     ClusterFile cluster = ClusterFile.read(file);
     new TicketKeys(new Keys(cluster.settings().keys()), InstantSource.system())
         .add(Duration.ZERO, algorithm);
-    new Publisher(cluster.settings().shows()).publish("bench", 1, 1, 1, _ -> {});
+    List<String> ids =
+        IntStream.range(0, shows).boxed().gather(Gatherers.mapConcurrent(PUBLISHED_AT_ONCE, (Integer show) -> publish(cluster, show))).toList();
     List<Process> processes = new ArrayList<>();
     List<Node> fleet = new ArrayList<>();
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofMinutes(2))) {
@@ -95,8 +115,10 @@ final class TicketRush implements Callable<Integer> {
         Thread.sleep(200);
       }
       Thread.sleep(Duration.ofSeconds(10));
-      try (HealthProbe health = new HealthProbe(file, ORIGIN)) {
-        measure(client, processes.getFirst(), health, fleet.getFirst().tickets(), random);
+      for (int round = 0; round < rounds; round++) {
+        try (HealthProbe health = new HealthProbe(file, ORIGIN)) {
+          measure(client, processes, health, fleet.getFirst().tickets(), ids, random);
+        }
       }
     } finally {
       processes.forEach(Process::destroyForcibly);
@@ -106,63 +128,89 @@ final class TicketRush implements Callable<Integer> {
     return 0;
   }
 
+  /** Each in a folder of its own, since a publisher reads those that are there. */
+  private static String publish(ClusterFile cluster, int show) {
+    Path apart = cluster.settings().data().resolve("show" + show);
+    try {
+      String id = new Publisher(apart).publish("show" + show, show, 1, BYTE_SCALE, _ -> {}).id().toString();
+      Files.move(apart.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
+      return id;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The origin is the first of the processes, and the registrars are the rest. */
   private void measure(
       OperatorClient client,
-      Process origin,
+      List<Process> processes,
       HealthProbe health,
       Tickets keys,
+      List<String> showIds,
       SplittableRandom random)
       throws IOException, InterruptedException {
+    // Zipf's law, with an exponent of 1.
+    int[] wanted = random.doubles(orders).mapToInt(draw -> (int) Math.pow(shows + 1, draw) - 1).toArray();
     List<Map<String, Object>> all =
         IntStream.range(0, orders)
             .mapToObj(
                 order ->
                     Map.<String, Object>of(
-                        "show", "bench",
-                        "viewers",
-                            IntStream.range(0, TicketOffice.MAX_BATCH)
-                                .mapToObj(i -> order + "-" + i)
-                                .toList(),
-                        "location",
-                            Stream.generate(() -> anywhere(random))
-                                .limit(TicketOffice.MAX_BATCH)
-                                .toList()))
+                        "show", "show" + wanted[order],
+                        "viewers", IntStream.range(0, tickets).mapToObj(i -> order + "-" + i).toList(),
+                        "location", Stream.generate(() -> anywhere(random)).limit(tickets).toList()))
             .toList();
-    Duration cpuBefore = origin.info().totalCpuDuration().orElseThrow();
+    Sale[] sales = new Sale[orders];
+    AtomicInteger next = new AtomicInteger();
+    long originBeforeUs = cpuUs(processes.subList(0, 1));
+    long allBeforeUs = cpuUs(processes);
     long startNs = System.nanoTime();
-    CompletableFuture<List<TicketOffice.Issued>> sales =
-        CompletableFuture.supplyAsync(
-            () ->
-                all.stream()
-                    .gather(
-                        Gatherers.mapConcurrent(
-                            atOnce, (Map<String, Object> order) -> buy(client, order)))
-                    .toList(),
-            Thread::startVirtualThread);
-    var _ = sales.join();
+    Runnable storefront =
+        () -> {
+          for (int order; (order = next.getAndIncrement()) < orders; ) {
+            sales[order] = buy(client, all.get(order));
+          }
+        };
+    Stream.generate(() -> CompletableFuture.runAsync(storefront, Thread::startVirtualThread)).limit(atOnce).toList().forEach(CompletableFuture::join);
     double tookS = (System.nanoTime() - startNs) / 1e9;
-    Duration cpu = origin.info().totalCpuDuration().orElseThrow().minus(cpuBefore);
+    long originUs = cpuUs(processes.subList(0, 1)) - originBeforeUs;
+    long registrarsUs = cpuUs(processes) - allBeforeUs - originUs;
     long slowestMs = health.slowestMs();
     long good =
-        sales.join().parallelStream()
-            .flatMap(sale -> sale.tickets().stream())
-            .map(ticket -> keys.verify(ticket).viewer())
-            .distinct()
-            .count();
+        IntStream.range(0, orders).parallel()
+            .mapToLong(order -> countGood(keys, sales[order].issued, order, showIds.get(wanted[order])))
+            .sum();
     long homes =
-        sales.join().stream()
-            .flatMap(sale -> Objects.requireNonNull(sale.sites()).stream())
+        Stream.of(sales)
+            .flatMap(sale -> Objects.requireNonNull(sale.issued.sites()).stream())
             .map(List::getFirst)
             .distinct()
             .count();
+    long[] tookNs = Stream.of(sales).mapToLong(Sale::tookNs).sorted().toArray();
     System.out.printf(
-        "%,d good tickets for %d homes in %.1f s, at %d us of CPU each; health took at most %d ms%n",
-        good, homes, tookS, cpu.toNanos() / 1_000 / good, slowestMs);
+        "%,d good tickets of %,d for %d homes in %.1f s, %.0f a second; p99 %.1f ms; CPU for each %d us, and %d at registrars; health %d ms%n",
+        good, (long) orders * tickets, homes, tookS, good / tookS, tookNs[orders * 99 / 100] / 1e6, originUs / good, registrarsUs / good, slowestMs);
   }
 
-  private static TicketOffice.Issued buy(OperatorClient client, Map<String, Object> order) {
+  private static long countGood(Tickets keys, TicketOffice.Issued issued, int order, String show) {
+    return IntStream.range(0, issued.tickets().size())
+        .filter(
+            i -> {
+              Ticket ticket = keys.verify(issued.tickets().get(i));
+              return ticket.viewer().equals(order + "-" + i) && ticket.show().toString().equals(show);
+            })
+        .count();
+  }
+
+  private static long cpuUs(List<Process> processes) {
+    return processes.stream().mapToLong(it -> it.info().totalCpuDuration().orElseThrow().toNanos() / 1_000).sum();
+  }
+
+  private static Sale buy(OperatorClient client, Map<String, Object> order) {
     try {
-      return client.post(ORIGIN, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+      long startNs = System.nanoTime();
+      TicketOffice.Issued issued = client.post(ORIGIN, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+      return new Sale(issued, System.nanoTime() - startNs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
