@@ -22,7 +22,7 @@ import picocli.CommandLine.ScopeType;
       DiskSpeed.class,
       Cheaters.class,
       NodeWork.class,
-      TraceStores.class,
+      TraceStores.class, ScatteredMaps.class,
       Nginx.class,
       Joins.class,
       TicketRush.class,

@@ -47,7 +47,7 @@ final class TraceStores implements Callable<Integer> {
 
   @Option(
       names = "--delete",
-      description = "Last, time a delete until its bytes are off the disks.")
+      description = "Last, time the delete of a viewer and of a show, until their bytes are off the disks.")
   boolean delete;
 
   @Override
@@ -58,7 +58,7 @@ final class TraceStores implements Callable<Integer> {
       rig.start(rig.stores());
       TraceLoad load = new TraceLoad(viewers);
       upload(rig, load);
-      boolean right = readBack(rig, client, load, 2);
+      boolean right = wipe || readBack(rig, client, load, 2);
       if (export) {
         long startNs = System.nanoTime();
         Export done = Export.write(client.readAll(), folder.resolve("export"));
@@ -66,6 +66,7 @@ final class TraceStores implements Callable<Integer> {
             "export: %d chunks in %d files, %.1f s%n",
             done.chunks(), done.viewings(), secondsSince(startNs));
         right &= done.chunks() == chunks && done.gaps().isEmpty();
+        Folders.delete(folder.resolve("export"));
       }
       if (wipe) {
         restart(rig, false);
@@ -73,7 +74,8 @@ final class TraceStores implements Callable<Integer> {
         right &= readBack(rig, client, load, 3);
       }
       if (delete) {
-        purge(rig, client);
+        purge(rig, "a viewer", () -> client.delete(new DeleteRequest("v0", null)));
+        purge(rig, "a tenth", () -> client.deleteShow(TraceLoad.show(1).toString()));
       }
       return right ? 0 : 1;
     } finally {
@@ -82,7 +84,7 @@ final class TraceStores implements Callable<Integer> {
   }
 
   private void upload(StoreRig rig, TraceLoad load) throws InterruptedException {
-    double cpuBeforeS = cpuSeconds(rig);
+    double cpuBeforeS = rig.cpuSeconds();
     long startNs = System.nanoTime();
     load.upload(rig, chunks, rate, 9_000 * groups);
     double seconds = secondsSince(startNs);
@@ -94,7 +96,7 @@ final class TraceStores implements Callable<Integer> {
         load.savedMs.getValueAtPercentile(99),
         load.savedMs.getMaxValue(),
         load.retries.get(),
-        (cpuSeconds(rig) - cpuBeforeS) / seconds / rig.stores().size());
+        (rig.cpuSeconds() - cpuBeforeS) / seconds / rig.stores().size());
   }
 
   private boolean readBack(StoreRig rig, TraceClient client, TraceLoad load, int wanted) {
@@ -114,10 +116,14 @@ final class TraceStores implements Callable<Integer> {
     return lacking == 0;
   }
 
-  private static void purge(StoreRig rig, TraceClient client)
+  private interface Delete {
+    long run() throws IOException;
+  }
+
+  private static void purge(StoreRig rig, String what, Delete delete)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
-    long erased = client.delete(new DeleteRequest("v0", null));
+    long erased = delete.run();
     double deleteS = secondsSince(startNs);
     // The third store of a group has the tombstone a moment later.
     Thread.sleep(1_000);
@@ -133,8 +139,8 @@ final class TraceStores implements Callable<Integer> {
       }
     }
     System.out.printf(
-        "delete: %d chunks in %.2f s; off every disk after %.1f s%n",
-        erased, deleteS, secondsSince(startNs));
+        "delete of %s: %d chunks in %.2f s; off every disk after %.1f s%n",
+        what, erased, deleteS, secondsSince(startNs));
   }
 
   private static void restart(StoreRig rig, boolean empty)
@@ -154,13 +160,6 @@ final class TraceStores implements Callable<Integer> {
     System.out.printf(
         "restart %s its %d MB: caught up in %.1f s%n",
         empty ? "without" : "with", bytes / 1_000_000, secondsSince(startNs));
-  }
-
-  private static double cpuSeconds(StoreRig rig) {
-    return rig.stores().stream()
-        .map(store -> rig.process(store).info().totalCpuDuration().orElse(Duration.ZERO))
-        .mapToDouble(cpu -> cpu.toMillis() / 1e3)
-        .sum();
   }
 
   private static double secondsSince(long startNs) {

@@ -1,5 +1,6 @@
 package com.lumendome.bench.load;
 
+import java.util.stream.IntStream;
 import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -22,6 +23,7 @@ import org.HdrHistogram.Histogram;
 /** Viewers who upload chunks like a player's, each of which can be made again from its index. */
 public final class TraceLoad {
   public static final int SHOWS = 10;
+  private static final List<Digest> SHOW_IDS = IntStream.range(0, SHOWS).mapToObj(it -> Digest.of(new byte[] {(byte) it})).toList();
   private static final int SAMPLES = 100;
   private static final int SAMPLE_MS = 50;
 
@@ -31,6 +33,10 @@ public final class TraceLoad {
 
   public TraceLoad(int viewers) {
     this.viewers = viewers;
+  }
+
+  public static Digest show(int number) {
+    return SHOW_IDS.get(number);
   }
 
   public Chunk chunk(int index) {
@@ -46,8 +52,7 @@ public final class TraceLoad {
       samples.add(
           new TraceChunk.Sample((number * SAMPLES + i) * SAMPLE_MS, new Pose(yawDeg, pitchDeg)));
     }
-    Digest show = Digest.of(new byte[] {(byte) (viewer % SHOWS)});
-    return new Chunk(show, "v" + viewer, new TraceChunk(viewer, number, samples).encode());
+    return new Chunk(show(viewer % SHOWS), "v" + viewer, new TraceChunk(viewer, number, samples).encode());
   }
 
   /** Empty unless the chunk is, byte for byte, one of this load's. */

@@ -1,5 +1,7 @@
 package com.lumendome.lab.stores;
 
+import com.lumendome.machine.PeerMachine;
+import java.util.function.BiFunction;
 import com.lumendome.config.Address;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -34,9 +36,28 @@ import java.util.stream.IntStream;
  * traces2} and so on.
  */
 public final class StoreRig implements AutoCloseable {
-  private static final long READY_NS = Duration.ofMinutes(2).toNanos();
+  private static final long READY_NS = Duration.ofMinutes(30).toNanos();
 
-  private record Site(Node node, TraceRelay relay) {}
+  /** Its relay belongs to the node's loop. */
+  private static final class Site implements PeerMachine {
+    final Node node;
+    TraceRelay relay;
+
+    Site(Node node) {
+      this.node = node;
+      relay = new TraceRelay(node.cluster().traceIds(), node.peers());
+    }
+
+    @Override
+    public void receive(String from, byte[] message, long nowUs) {
+      relay.receive(from, message, nowUs);
+    }
+
+    @Override
+    public void tick(long nowUs) {
+      relay.tick(nowUs);
+    }
+  }
 
   private final Path folder;
   private final String classPath;
@@ -73,9 +94,9 @@ public final class StoreRig implements AutoCloseable {
     }
     for (SiteSpec spec : cluster.sites()) {
       Node node = new Node(clusterFile(), spec.id(), Role.EDGE);
-      Site site = new Site(node, new TraceRelay(cluster.traceIds(), node.peers()));
+      Site site = new Site(node);
       sites.add(site);
-      node.loop().start(site.relay(), 25_000);
+      node.loop().start(site, 25_000);
     }
   }
 
@@ -126,19 +147,39 @@ public final class StoreRig implements AutoCloseable {
   public CompletableFuture<UploadResult> upload(Entry.Chunk chunk) {
     CompletableFuture<UploadResult> result = new CompletableFuture<>();
     Site site = sites.get(Math.floorMod(chunk.viewer().hashCode(), sites.size()));
-    site.node()
+    site.node
         .loop()
         .execute(
             nowUs ->
-                site.relay()
+                site.relay
                     .upload(chunk.show(), chunk.viewer(), chunk.bytes(), result::complete, nowUs));
     return result;
+  }
+
+  /** The sites forget their crowd maps. No upload may be under way. */
+  public void emptyRelays() {
+    for (Site site : sites) {
+      site.node.loop().call(_ -> site.relay = new TraceRelay(cluster.traceIds(), site.node.peers())).join();
+    }
+  }
+
+  /** Of all stores' processes together. */
+  public double cpuSeconds() {
+    return stores().stream()
+        .map(store -> process(store).info().totalCpuDuration().orElse(Duration.ZERO))
+        .mapToDouble(cpu -> cpu.toMillis() / 1e3)
+        .sum();
+  }
+
+  /** Runs work with that site's relay, on its thread. */
+  public <T> CompletableFuture<T> atSite(int site, BiFunction<TraceRelay, Long, T> work) {
+    return sites.get(site).node.loop().call(nowUs -> work.apply(sites.get(site).relay, nowUs));
   }
 
   @Override
   public void close() {
     processes.keySet().forEach(this::kill);
-    sites.forEach(site -> site.node().close());
+    sites.forEach(site -> site.node.close());
     registrars.forEach(Node::close);
   }
 }

@@ -67,7 +67,8 @@ final class HeldEntries {
         .toList();
   }
 
-  private List<Digest> showsIn(byte[] kind) {
+  /** Takes the two bytes that come before the show in those rows. */
+  List<Digest> showsIn(byte[] kind) {
     List<Digest> shows = new ArrayList<>();
     for (byte[] key = storage.firstKey(kind, kind); key != null; ) {
       shows.add(Layout.show(key));

@@ -40,6 +40,11 @@ import java.util.Arrays;
  * 's' show 32 | generation u32 | slot u64          nothing
  * 'r' show 32 | stretch u32 | hash u64 | viewer | viewing u64    a bit for each window u32
  *
+ * Crowd maps, which earlier versions pass over:
+ * 'a' 1 | show 32 | 0 | window u32                 setting u64 | version u64 | settled u8 | (length u16 | map) ...
+ * 'a' 1 | show 32 | 1 | hash u64                   nothing; that viewer is in a sample
+ * 'f'                                              the count of deletes at the last vote on expiry u64
+ *
  * Loose chunks, which formats 1 and 2 wrote:
  * 'e' 1 | show 32 | viewer | tail | generation     position | chunk
  * 'w' show 32 | window u32 | hash u64 | viewer | tail    first ms u32 | last ms u32
@@ -68,6 +73,7 @@ public final class Layout {
   static final byte[] LAST_SLOT_KEY = {'i'};
   static final byte[] LOOSE_DELETE_KEY = {'k'};
   static final byte[] SWEPT_BANS_KEY = {'b'};
+  static final byte[] EXPIRY_VOTE_KEY = {'f'};
   static final byte[] TIME_KEY = {'t'};
   static final byte[] COMMIT_LINKS = {'u'};
 
@@ -82,6 +88,7 @@ public final class Layout {
   static final byte[] DIRECTORY = {'n', 1};
   static final byte[] PURGE_NOTES = {'q'};
   static final byte[] ABANDONED = {'y'};
+  static final byte[] KEPT_MAPS = {'a', 1};
   static final int VIEWING_BYTES = 8;
   static final int TAIL_BYTES = VIEWING_BYTES + Slot.CHUNK_ID_BYTES;
 

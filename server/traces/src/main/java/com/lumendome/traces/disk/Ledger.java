@@ -1,5 +1,8 @@
 package com.lumendome.traces.disk;
 
+import com.lumendome.traces.wire.BanNote;
+import com.lumendome.traces.wire.ExpiryVote;
+import com.lumendome.traces.wire.MapWindow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -44,6 +47,7 @@ public final class Ledger {
   private final SortedMap<Long, Long> heads = new TreeMap<>();
   private final Eraser eraser;
   private final HeldEntries held;
+  private final KeptMaps keptMaps;
   private Deletes deletes = new Deletes();
   private int format;
   private long lastOwnTombstone;
@@ -66,6 +70,7 @@ public final class Ledger {
     this.index = new WindowIndex(held, mapViewerPrefix, () -> deletes);
     this.mapViewerPrefix = mapViewerPrefix;
     this.eraser = new Eraser(storage, held, index, new PurgeNotes(storage));
+    this.keptMaps = new KeptMaps(held, eraser.notes(), mapViewerPrefix);
     reload();
   }
 
@@ -354,9 +359,24 @@ public final class Ledger {
     return missedShowDeletes() ? deletes.count() : deletes.count() - purgedDeletes;
   }
 
-  /** Grows whenever a purge may have taken expired chunks. */
-  public int expiryRounds() {
-    return deletes.expiries().anyEraser() == null ? 0 : purgedDeletes;
+  public KeptMaps keptMaps() {
+    return keptMaps;
+  }
+
+  /** The caller has seen that none of these viewers is deleted. */
+  public void keepMaps(MapWindow window, KeptMaps.WindowMaps built, List<String> viewers) {
+    apply(keptMaps.put(window, built, viewers));
+  }
+
+  public void dropKeptMaps() {
+    List<Change> changes = new ArrayList<>();
+    keptMaps.eraseAll(changes);
+    apply(changes);
+  }
+
+  /** Whether chunks may have expired since the last purge. */
+  boolean hasUnpurgedExpiry() {
+    return storage.getLong(Layout.EXPIRY_VOTE_KEY) > purgedDeletes;
   }
 
   /** An earlier version keeps the delete of a whole show as a tombstone that erases nothing. */
@@ -437,6 +457,9 @@ public final class Ledger {
     byte[] named = keyed.key();
     if (entry instanceof Tombstone tombstone) {
       changes.add(new Change(keyed.key(), Layout.value(position, entry)));
+      if (!deletes.has(tombstone)) {
+        eraseKeptMaps(tombstone, changes);
+      }
       if (erase(tombstone, changes)) {
         changes.add(Change.setLong(Layout.LOOSE_DELETE_KEY, deletes.count() + 1L));
       }
@@ -472,6 +495,15 @@ public final class Ledger {
     changes.add(new Change(slot.chunkRow(key), value));
     index.add(slot, key, position, Objects.requireNonNull(chunk.decoded()), changes);
     return slot.reference(key);
+  }
+
+  /** Expired chunks stay until the next purge, and so do the maps that they are in. */
+  private void eraseKeptMaps(Tombstone tombstone, List<Change> changes) {
+    BanNote.banIn(tombstone).ifPresent(ban -> keptMaps.erase(ban, changes));
+    ShowDelete.in(tombstone).ifPresent(delete -> keptMaps.erase(delete.show(), changes));
+    if (ExpiryVote.in(tombstone).isPresent()) {
+      changes.add(Change.setLong(Layout.EXPIRY_VOTE_KEY, deletes.count() + 1L));
+    }
   }
 
   /** Says whether it erases any loose chunk. */

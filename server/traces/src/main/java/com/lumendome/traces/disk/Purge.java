@@ -120,6 +120,9 @@ public final class Purge {
     for (long stream : ledger.heads().keySet()) {
       steps.add(new StreamSweep(ledger, storage, stream, whole)::advance);
     }
+    if (ledger.hasUnpurgedExpiry()) {
+      steps.add(this::dropKeptMaps);
+    }
     steps.add(this::rewriteNoted);
     steps.add(this::rewriteNotes);
   }
@@ -149,6 +152,12 @@ public final class Purge {
     restedUs = nowUs + Math.min(REST_PER_WORK * (nowUs - startedUs), LONGEST_REST_US);
     notBeforeUs = nowUs + GATHER_US;
     ledger.recordPurged(coveredDeletes);
+  }
+
+  /** They do not say how old their chunks are, some of which lie with other groups. */
+  private boolean dropKeptMaps() {
+    ledger.dropKeptMaps();
+    return true;
   }
 
   private boolean rewriteNoted() {

@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -18,14 +19,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The crowd maps of one window.
+ * A window's maps as they were just built.
  *
- * @param maps one for each segment, empty where too few watched
- * @param version the same for the same maps
  * @param viewers whose traces went in
- * @param settled whether every map has so many viewers that more would add nothing
  */
-record MapBuild(List<byte[]> maps, long version, List<String> viewers, boolean settled) {
+record MapBuild(WindowMaps window, List<String> viewers) {
   /** Fifteen viewers give nearly all of a map's gain; the rest cover for those who leave early. */
   static final int VIEWERS = 48;
 
@@ -54,6 +52,6 @@ record MapBuild(List<byte[]> maps, long version, List<String> viewers, boolean s
       settled &= traces.stream().filter(trace -> trace.covers(startUs)).count() >= SETTLED_VIEWERS;
     }
     long version = Digest.of(maps.stream().map(Digest::of).toList()).word0();
-    return new MapBuild(maps, version, viewers, settled);
+    return new MapBuild(new WindowMaps(maps, version, settled), viewers);
   }
 }

@@ -1,5 +1,7 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.traces.disk.Storage;
+import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.Freshness;
@@ -28,37 +30,32 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Serves crowd maps to sites. A window's maps are built when first asked for, from a sample that
- * every group adds to, on another thread.
+ * every group adds to, on another thread. From then on the disk answers at once, and only a window
+ * that few have watched is built again, when there is time.
  */
 final class MapServer {
   private static final Logger LOG = LoggerFactory.getLogger(MapServer.class);
 
-  /** A third of the windows of 100 two-hour shows is 15,000; each takes about 7 kB. */
+  /** Of those that few have watched. One that is forgotten is only built again sooner. */
   private static final int MAX_WINDOWS = 20_000;
 
   /** Past this a query is dropped, and its site asks again. */
-  private static final int MAX_JOBS = 1_024;
+  private static final int MAX_JOBS = 2_048;
 
-  /** Sampling reads the disk on the store's thread, so uploads must not wait for much of it. */
-  private static final int STARTS_A_TICK = 2;
+  /** Past this no window that has maps is built again, so those never crowd out one that has none. */
+  private static final int MAX_JOBS_TO_RENEW = 256;
 
   /**
-   * Viewers sampled for this store's maps and other groups' together. It is what a store of a lone
-   * group samples at most, so more groups do not take more of the thread.
+   * Viewers sampled for this store's maps and other groups' together. Sampling reads the disk on
+   * the store's thread, so uploads must not wait for much of it.
    */
-  private static final int VIEWERS_A_TICK = STARTS_A_TICK * MapBuild.VIEWERS;
+  private static final int VIEWERS_A_TICK = 2 * MapBuild.VIEWERS;
 
   private static final int MOST_SAVED_UP = 10 * VIEWERS_A_TICK;
 
   private static final int MAX_RUNNING = 32;
   private static final int SAMPLE_BYTES = 900_000;
   private static final long SAMPLE_US = 250_000;
-
-  private static final class Cached {
-    final Freshness freshness = new Freshness();
-    @Nullable MapBuild build;
-    int generation;
-  }
 
   private static final class Job {
     final Map<String, MapQuery> queryBySite = new LinkedHashMap<>();
@@ -67,6 +64,7 @@ final class MapServer {
     /** For each group that has not answered, the store that was asked. */
     final Map<List<String>, String> asked = new LinkedHashMap<>();
 
+    boolean hasMaps;
     int attempts;
     int generation;
     long askedUs;
@@ -77,7 +75,7 @@ final class MapServer {
   private final Peers peers;
   private final Executor builder;
   private final StoreChooser chooser = new StoreChooser();
-  private final LinkedHashMap<MapWindow, Cached> leastRecentFirst =
+  private final LinkedHashMap<MapWindow, Freshness> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Map<MapWindow, Job> jobs = new LinkedHashMap<>();
   private final Set<MapWindow> running = new LinkedHashSet<>();
@@ -106,15 +104,19 @@ final class MapServer {
 
   void receive(String site, MapQuery query, long nowUs) {
     MapWindow window = query.window();
-    Cached cached = leastRecentFirst.get(window);
-    if (cached != null
-        && cached.build != null
-        && (cached.build.settled() || !cached.freshness.due(nowUs))
-        && noneDeleted(window, cached.build, cached.generation)) {
-      answer(site, query, cached.build);
-    } else if (jobs.size() < MAX_JOBS || jobs.containsKey(window)) {
-      jobs.computeIfAbsent(window, _ -> new Job()).queryBySite.put(site, query);
-    } else {
+    WindowMaps kept = ledger.keptMaps().of(window);
+    if (kept != null) {
+      answer(site, query, kept);
+      Freshness freshness = leastRecentFirst.get(window);
+      if (kept.settled() || (freshness != null && !freshness.due(nowUs))) {
+        return;
+      }
+    }
+    if (jobs.size() < (kept == null ? MAX_JOBS : MAX_JOBS_TO_RENEW) || jobs.containsKey(window)) {
+      Job job = jobs.computeIfAbsent(window, _ -> new Job());
+      job.queryBySite.put(site, query);
+      job.hasMaps = kept != null;
+    } else if (kept == null) {
       dropped++;
     }
   }
@@ -137,35 +139,53 @@ final class MapServer {
     }
   }
 
-  void tick(long nowUs) {
+  /** Throws {@link Storage.WriteFailedException}. */
+  void tick(boolean hasRoom, long nowUs) {
     allowance = Math.min(MOST_SAVED_UP, allowance + VIEWERS_A_TICK);
     // All stores are about as busy, so each stops asking before the others must refuse.
-    int starts = allowance < MOST_SAVED_UP / 2 ? 0 : STARTS_A_TICK;
-    for (; starts > 0 && running.size() < Math.min(MAX_RUNNING, jobs.size()); starts--) {
-      running.add(mostWanted());
+    int floor = Math.max(MOST_SAVED_UP / 2, allowance - VIEWERS_A_TICK);
+    while (allowance > floor && running.size() < Math.min(MAX_RUNNING, jobs.size())) {
+      start(mostWanted());
     }
     for (MapWindow window : List.copyOf(running)) {
       Job job = Objects.requireNonNull(jobs.get(window));
       if (job.build == null && gathered(window, job, nowUs)) {
         job.sample.removeIf(ledger.deletes()::hides);
-        job.generation = generation(window);
         job.build = CompletableFuture.supplyAsync(() -> build(window, job.sample), builder);
       }
       if (job.build != null && job.build.isDone()) {
         jobs.remove(window);
         running.remove(window);
-        finish(window, job, job.build.join(), nowUs);
+        finish(window, job, job.build.join(), hasRoom, nowUs);
       }
     }
   }
 
-  /** The window that most sites wait for, so that a showing does not queue behind lone viewers. */
+  /**
+   * Of those without maps, the one that most sites wait for, so that a showing does not queue behind
+   * lone viewers.
+   */
   private MapWindow mostWanted() {
     return jobs.entrySet().stream()
         .filter(job -> !running.contains(job.getKey()))
-        .max(Comparator.comparingInt(job -> job.getValue().queryBySite.size()))
+        .max(Map.Entry.comparingByValue(Comparator.comparing((Job job) -> !job.hasMaps).thenComparingInt(job -> job.queryBySite.size())))
         .orElseThrow()
         .getKey();
+  }
+
+  private void start(MapWindow window) {
+    running.add(window);
+    Job job = Objects.requireNonNull(jobs.get(window));
+    job.generation = generation(window);
+    job.sample.addAll(ledger.index().sample(window, share(), Integer.MAX_VALUE));
+    // What other groups find is not known yet, and the search itself costs about one viewer.
+    allowance -= hasOtherGroups() ? share() : 1 + (int) job.sample.stream().map(Entry::viewer).distinct().count();
+    otherGroups.forEach(group -> job.asked.put(group, ""));
+  }
+
+  /** Twice the even share, since a window's viewers may be spread unevenly over the groups. */
+  private int share() {
+    return Math.min(MapBuild.VIEWERS, Math.ceilDiv(2 * MapBuild.VIEWERS, otherGroups.size() + 1));
   }
 
   /** A map is only advice, so no trace that it is made from may stop the store. */
@@ -184,16 +204,10 @@ final class MapServer {
 
   /** A group that does not answer after one try of each store is left out. */
   private boolean gathered(MapWindow window, Job job, long nowUs) {
-    // Twice the even share, since a window's viewers may be spread unevenly over the groups.
-    int share =
-        Math.min(MapBuild.VIEWERS, Math.ceilDiv(2 * MapBuild.VIEWERS, otherGroups.size() + 1));
-    if (job.attempts == 0) {
-      allowance -= share;
-      job.sample.addAll(ledger.index().sample(window, share, Integer.MAX_VALUE));
-      otherGroups.forEach(group -> job.asked.put(group, ""));
-    } else if (nowUs - job.askedUs < SAMPLE_US) {
-      return job.asked.isEmpty();
-    } else {
+    if (job.attempts > 0) {
+      if (nowUs - job.askedUs < SAMPLE_US) {
+        return job.asked.isEmpty();
+      }
       job.asked.values().forEach(store -> chooser.failed(store, nowUs));
     }
     if (job.attempts++ == ClusterFile.GROUP_SIZE) {
@@ -202,40 +216,42 @@ final class MapServer {
     job.askedUs = nowUs;
     job.asked.replaceAll((group, _) -> chooser.choose(group, nowUs));
     for (String store : job.asked.values()) {
-      peers.send(store, TraceCodec.encode(new SampleQuery(window, share)));
+      peers.send(store, TraceCodec.encode(new SampleQuery(window, share())));
     }
     return job.asked.isEmpty();
   }
 
-  private void finish(MapWindow window, Job job, MapBuild build, long nowUs) {
-    Cached cached = leastRecentFirst.computeIfAbsent(window, _ -> new Cached());
-    cached.freshness.checked(
-        cached.build == null || cached.build.version() != build.version(), nowUs);
-    cached.build = build;
-    cached.generation = job.generation;
+  private void finish(MapWindow window, Job job, MapBuild build, boolean hasRoom, long nowUs) {
+    if (job.generation != generation(window)
+        || build.viewers().stream().anyMatch(it -> ledger.deletes().bans(window.show(), it))) {
+      return;
+    }
+    WindowMaps built = build.window();
+    WindowMaps kept = ledger.keptMaps().of(window);
+    boolean changed = kept == null || kept.version() != built.version() || kept.settled() != built.settled();
+    if (!built.settled()) {
+      leastRecentFirst.computeIfAbsent(window, _ -> new Freshness()).checked(changed, nowUs);
+    }
     if (leastRecentFirst.size() > MAX_WINDOWS) {
       leastRecentFirst.pollFirstEntry();
     }
-    if (noneDeleted(window, build, job.generation)) {
-      job.queryBySite.forEach((site, query) -> answer(site, query, build));
+    if (changed) {
+      job.queryBySite.forEach((site, query) -> answer(site, query, built));
+    }
+    if (changed && hasRoom) {
+      ledger.keepMaps(window, built, build.viewers());
     }
   }
 
   /** Changes when chunks go that no viewer's tombstone names. */
   private int generation(MapWindow window) {
-    return ledger.deletes().generation(window.show()) + ledger.expiryRounds();
+    return ledger.deletes().generation(window.show()) + ledger.keptMaps().sweeps();
   }
 
-  private boolean noneDeleted(MapWindow window, MapBuild build, int generation) {
-    return generation == generation(window)
-        && build.viewers().stream()
-            .noneMatch(viewer -> ledger.deletes().bans(window.show(), viewer));
-  }
-
-  private void answer(String site, MapQuery query, MapBuild build) {
-    List<byte[]> maps = query.version() == build.version() ? List.of() : build.maps();
+  private void answer(String site, MapQuery query, WindowMaps window) {
+    List<byte[]> maps = query.version() == window.version() ? List.of() : window.maps();
     peers.send(
         site,
-        TraceCodec.encode(new MapReply(query.window(), build.version(), query.askedUs(), maps)));
+        TraceCodec.encode(new MapReply(query.window(), window.version(), query.askedUs(), maps)));
   }
 }

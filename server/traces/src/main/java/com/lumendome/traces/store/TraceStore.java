@@ -87,6 +87,10 @@ public final class TraceStore implements PeerMachine {
 
   private Set<String> stores = Set.of();
   private boolean sealed;
+
+  /** Before an upgrade ends, the disk may have been with release 0.6.1, whose deletes pass them by. */
+  private boolean doubtsKeptMaps;
+
   private ClockReading clock = ClockReading.NONE;
   private long agesDueUs = Long.MIN_VALUE;
   private long commit;
@@ -125,6 +129,7 @@ public final class TraceStore implements PeerMachine {
     this.banSweep = new BanSweep(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
     unnotedHeads = new TreeMap<>(ledger.heads());
+    doubtsKeptMaps = !log.isPastGate();
     hasRoom = storage.hasRoom();
     useGroups(List.of(config.group()), List.of(config.group()));
   }
@@ -158,7 +163,7 @@ public final class TraceStore implements PeerMachine {
       if (message instanceof Upload upload) {
         take(from, Digest.of(bytes), upload.chunk(), nowUs);
       } else if (message instanceof MapQuery query) {
-        if (readiness.knowsRecentDeletes(nowUs)) {
+        if (readiness.knowsRecentDeletes(nowUs) && !doubtsKeptMaps) {
           maps.receive(from, query, nowUs);
         }
       } else if (stores.contains(from)) {
@@ -189,6 +194,10 @@ public final class TraceStore implements PeerMachine {
     boolean voted = enrolment.stands();
     try {
       erasures.write();
+      if (doubtsKeptMaps && makeRoom()) {
+        ledger.dropKeptMaps();
+        doubtsKeptMaps = false;
+      }
       if (readiness.caughtUp() || (left.caughtUpFrom() && right.caughtUpFrom())) {
         enrolment.claimId(hasRoom, storage::makeRoomToErase);
         lineage.draw(erasures, this::makeRoom);
@@ -235,7 +244,11 @@ public final class TraceStore implements PeerMachine {
     boolean confirms = enrolment.stands() && !sealed;
     left.report(commit, news, pending.size() > 0, takesStreams, confirms, clock, right, nowUs);
     right.report(commit, news, pending.size() > 0, takesStreams, confirms, clock, left, nowUs);
-    maps.tick(nowUs);
+    try {
+      maps.tick(hasRoom, nowUs);
+    } catch (WriteFailedException e) {
+      recover();
+    }
   }
 
   /** Call before each tick, if traces are to expire. */

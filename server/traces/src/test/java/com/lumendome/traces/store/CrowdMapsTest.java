@@ -1,5 +1,13 @@
 package com.lumendome.traces.store;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import com.lumendome.media.Digest;
+import com.lumendome.traces.wire.ShowDelete;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -212,8 +220,107 @@ class CrowdMapsTest {
       maps.receive("s1", new MapQuery(new MapWindow(SHOW, window), 0, 0), 0);
     }
     maps.receive("s2", new MapQuery(new MapWindow(SHOW, 500), 0, 0), 0);
-    maps.tick(0);
+    maps.tick(true, 0);
     assertThat(answered).contains("s2");
+  }
+
+  @Test
+  void aWindowIsBuiltOnceAndOutlastsARestart() {
+    group = new Group(Group.TWO, "", 1);
+    watchWholeWindow("v", 40, 90);
+    byte[] first = mapAfter(1, 2);
+    AtomicInteger samples = new AtomicInteger();
+    group.lose = (_, message) -> TraceCodec.decode(message) instanceof SampleQuery && samples.incrementAndGet() < 0;
+
+    group.regroup(Group.TWO);
+    group.run(3);
+    group.relay.crowdMap(SHOW, 2, group.nowUs);
+    group.run(0.01);
+
+    assertThat(group.relay.crowdMap(SHOW, 2, group.nowUs)).isNotNull().isEqualTo(first);
+    mapAfter(200, 2);
+    assertThat(samples).hasValue(0);
+  }
+
+  /** With two groups, half of the viewers have no chunk on the store that keeps the maps. */
+  @ParameterizedTest
+  @CsvSource({"v0, true", "v1, true", "v2, false", "v3, false", "v4, true", "v5, false"})
+  void keptMapsGoWithAViewerOfTheirSampleAndWithNoOther(String viewer, boolean everyShow) {
+    group = new Group(Group.TWO, "", 1);
+    watchWholeWindow("v", 40, 90);
+    mapAfter(1, 2);
+
+    delete(new Entry.Tombstone(Entry.Tombstone.EVERY_SHOW, "stranger"));
+    delete(new Entry.Tombstone(Digest.of(new byte[1]), viewer));
+    assertThat(disksWithMaps()).hasSize(1);
+
+    delete(new Entry.Tombstone(everyShow ? Entry.Tombstone.EVERY_SHOW : SHOW, viewer));
+    assertThat(disksWithMaps()).isEmpty();
+  }
+
+  @Test
+  void keptMapsGoWithTheirShow() {
+    watchWholeWindow("v", 40, 90);
+    assertThat(mapAfter(1, 2)).isNotNull();
+
+    delete(new ShowDelete(SHOW, 1).tombstone());
+
+    assertThat(disksWithMaps()).isEmpty();
+    assertThat(mapAfter(3, 2)).isNull();
+  }
+
+  @Test
+  void keptMapsExpireWithTheirChunks() {
+    Optional<Duration> keep = Optional.of(Duration.ofDays(1));
+    Group.ONE.getFirst().forEach(store -> group.setTime(store, Instant.EPOCH.plusSeconds(1), keep));
+    watchWholeWindow("v", 40, 90);
+    assertThat(mapAfter(1, 2)).isNotNull();
+
+    for (int hours = 1; hours < 60; hours++) {
+      Instant now = Instant.EPOCH.plus(Duration.ofHours(hours));
+      Group.ONE.getFirst().forEach(store -> group.setTime(store, now, keep));
+      group.run(2);
+    }
+
+    assertThat(group.held("a")).isEmpty();
+    assertThat(disksWithMaps()).isEmpty();
+  }
+
+  @Test
+  void mapsThatWereKeptUnderAnotherPrefixAreNotServed() {
+    watchWholeWindow("scored", 40, -90);
+    watch("history-", 5, 0, 90);
+    assertThat(mapAfter(1, 2)).isNotNull();
+
+    restartAllWith("history-");
+
+    assertThat(mapAfter(1, 2)).isEqualTo(expected(5, 0, 90, 2));
+  }
+
+  @Test
+  void aStoreThatStartsBeforeAnUpgradeHasEndedDropsItsMaps() {
+    watchWholeWindow("v", 40, 90);
+    mapAfter(1, 2);
+    assertThat(disksWithMaps()).hasSize(1);
+
+    group.beforeGate = true;
+    group.regroup(Group.ONE);
+
+    assertThat(disksWithMaps()).isEmpty();
+  }
+
+  private void delete(Entry.Tombstone tombstone) {
+    group.await(group.saveAt("a", tombstone));
+    group.run(0.5);
+  }
+
+  private List<String> disksWithMaps() {
+    byte[] rows = {'a'};
+    return group.disks.keySet().stream().filter(store -> group.disks.get(store).firstKey(rows, rows) != null).toList();
+  }
+
+  private void watchWholeWindow(String prefix, int viewers, double yawDeg) {
+    IntStream.range(0, 4).forEach(chunk -> watch(prefix, viewers, chunk, yawDeg));
   }
 
   private void restartAllWith(String prefix) {
