@@ -272,14 +272,14 @@ class CrowdMapsTest {
   @Test
   void keptMapsExpireWithTheirChunks() {
     Optional<Duration> keep = Optional.of(Duration.ofDays(1));
-    Group.ONE.getFirst().forEach(store -> group.setTime(store, Instant.EPOCH.plusSeconds(1), keep));
     watchWholeWindow("v", 40, 90);
     assertThat(mapAfter(1, 2)).isNotNull();
 
-    for (int hours = 1; hours < 60; hours++) {
-      Instant now = Instant.EPOCH.plus(Duration.ofHours(hours));
+    for (String day : List.of("01", "03")) {
+      assertThat(disksWithMaps()).hasSize(1);
+      Instant now = Instant.parse("2027-01-" + day + "T00:00:00Z");
       Group.ONE.getFirst().forEach(store -> group.setTime(store, now, keep));
-      group.run(2);
+      group.run(128);
     }
 
     assertThat(group.held("a")).isEmpty();
