@@ -246,6 +246,7 @@ public record Scenario(
    * @param routed whether players ask the front door for their homes
    * @param bucketServers how many S3 servers hold the shows in a real run; with none, origins do
    * @param bucketCache whether sites reach the first of them through nginx
+   * @param ticketUs if viewers buy their tickets as they join, how long one keeps a simulated origin busy
    */
   public record Backend(
       int registrarGroups,
@@ -254,7 +255,8 @@ public record Scenario(
       OriginLink originLink,
       boolean routed,
       int bucketServers,
-      boolean bucketCache) {
+      boolean bucketCache,
+      Optional<Integer> ticketUs) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
 
     public static final String BUCKET_CACHE = "bucket-cache";
@@ -266,7 +268,7 @@ public record Scenario(
     }
 
     public Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
-      this(registrarGroups, traceGroups, cache, originLink, false, 0, false);
+      this(registrarGroups, traceGroups, cache, originLink, false, 0, false, Optional.empty());
     }
 
     public List<String> origins() {

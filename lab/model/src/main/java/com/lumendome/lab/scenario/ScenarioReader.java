@@ -67,6 +67,7 @@ public final class ScenarioReader {
         "byte_scale",
         "steering",
         "routed",
+        "ticket_us",
         "bucket_servers",
         "bucket_cache",
         "headset",
@@ -97,7 +98,8 @@ public final class ScenarioReader {
             root.find("bucket_servers")
                 .map(count -> count.integer(0, MAX_BUCKET_SERVERS))
                 .orElse(0),
-            root.find("bucket_cache").map(YamlValue::flag).orElse(false));
+            root.find("bucket_cache").map(YamlValue::flag).orElse(false),
+            root.find("ticket_us").map(us -> us.integer(1, 1_000_000)));
     if (backend.bucketCache() && backend.bucketServers() != 1) {
       throw root.get("bucket_cache").error("a cache needs 'bucket_servers: 1'");
     }

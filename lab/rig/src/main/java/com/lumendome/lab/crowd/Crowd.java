@@ -270,7 +270,7 @@ public final class Crowd {
     List<Section> sections = new ArrayList<>();
     List<Replay> replays = new ArrayList<>();
     List<Section.Outcome> played;
-    try {
+    try (Storefront store = new Storefront(cluster)) {
       for (int i = 1; i <= threads; i++) {
         ViewerRecordWriter record =
             new ViewerRecordWriter(runFolder, part.name() + "-" + i, part.name(), startUs);
@@ -289,6 +289,9 @@ public final class Crowd {
           casting = replays.getLast()::cast;
         }
         sections.add(new Section(loops.next(), casting, own, dialer, sources, known, clockUs));
+        if (scenario.backend().ticketUs().isPresent()) {
+          sections.getLast().buyAt(role -> buy(role, store));
+        }
       }
       roles.clear(); // so that a viewer's predictor and trace are freed when it leaves
       played = playAll(sections, eachSecond);
@@ -317,6 +320,13 @@ public final class Crowd {
             outcomes.stream().flatMap(outcome -> outcome.failures().stream()).toList());
     facts.write(runFolder, part.name());
     return facts;
+  }
+
+  /** A showing's tickets are bought beforehand in any case. */
+  private CompletableFuture<ViewerScript> buy(ViewerScript role, Storefront store) {
+    return scenario.showingAtUs(role.viewer()).isPresent()
+        ? CompletableFuture.completedFuture(role)
+        : store.sellTo(role.viewer(), scenario.backend().routed()).thenApply(role::withTicket);
   }
 
   private List<Section.Outcome> playAll(List<Section> sections, Consumer<Progress> eachSecond)

@@ -1,5 +1,6 @@
 package com.lumendome.lab.crowd;
 
+import java.util.function.Function;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.lab.viewer.Spectator;
@@ -58,6 +59,8 @@ final class Section {
   /** When each of those present is next due. A cycle reads only this, which stays in the cache. */
   private long[] wakeAtUs = new long[1];
 
+  private Function<ViewerScript, CompletableFuture<ViewerScript>> boxOffice = CompletableFuture::completedFuture;
+  private int buying;
   private int gaveUp;
   private long rejected;
   private long messageBytes;
@@ -148,7 +151,7 @@ final class Section {
     longestCycleUs = Math.max(longestCycleUs, nowUs - Math.max(0, lastCycleUs));
     lastCycleUs = nowUs;
     while (!toJoin.isEmpty() && toJoin.element().viewer().joinUs() <= nowUs) {
-      join(toJoin.remove());
+      buyAndJoin(toJoin.remove());
     }
     for (int place = present.size() - 1; place >= 0; place--) {
       if (wakeAtUs[place] <= nowUs && !present.get(place).advance(clockUs.getAsLong())) {
@@ -156,9 +159,30 @@ final class Section {
       }
     }
     watching = present.size() - gaveUp;
-    if (present.isEmpty() && toJoin.isEmpty()) {
+    if (present.isEmpty() && toJoin.isEmpty() && buying == 0) {
       outcome.complete(new Outcome(messageBytes, longestCycleUs, rejected, List.copyOf(failures)));
     }
+  }
+
+  /** Call it before {@link #play}. Each viewer then gets its ticket there as it joins. */
+  void buyAt(Function<ViewerScript, CompletableFuture<ViewerScript>> office) {
+    boxOffice = office;
+  }
+
+  private void buyAndJoin(ViewerScript role) {
+    CompletableFuture<ViewerScript> sale = boxOffice.apply(role);
+    if (sale.isDone()) {
+      join(sale.join());
+      return;
+    }
+    buying++;
+    var _ =
+        sale.whenCompleteAsync(
+            (_, _) -> {
+              buying--;
+              guarded(() -> join(sale.join()));
+            },
+            loop);
   }
 
   private void join(ViewerScript role) {

@@ -1,5 +1,7 @@
 package com.lumendome.lab.crowd;
 
+import java.util.concurrent.CompletableFuture;
+import java.io.UncheckedIOException;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.lab.scenario.Scenario;
@@ -73,6 +75,19 @@ final class Storefront implements AutoCloseable {
         showing,
         List.copyOf(addresses.keySet()),
         routed ? addresses : Map.of());
+  }
+
+  /** One order, by title, on a thread of its own. */
+  CompletableFuture<String> sellTo(Scenario.Viewer viewer, boolean routed) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return ticketsFor(List.of(viewer), null, routed).of(viewer.id());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   /**

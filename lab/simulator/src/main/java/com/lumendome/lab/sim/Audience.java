@@ -61,7 +61,7 @@ final class Audience {
   void invite(
       Scenario.Viewer viewer, String player, Cheat cheat, Consumer<SimulatedViewer> prepare) {
     lane.at(
-        viewer.joinUs(),
+        world.sales().readyUs(viewer),
         () -> {
           Guest guest = new Guest(viewer, player, cheat);
           prepare.accept(guest.viewer);

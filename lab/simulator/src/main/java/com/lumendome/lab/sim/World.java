@@ -41,6 +41,7 @@ public final class World {
   private final SimulationSettings settings;
   private final Assets assets;
   private final Engine engine;
+  private final SalesQueues sales;
   private final Cluster cluster;
   private final HistoryProgram history;
   private final Map<String, List<Fault>> faults;
@@ -57,6 +58,7 @@ public final class World {
     this.settings = settings;
     this.assets = assets;
     cluster = new Cluster(settings.weather());
+    sales = new SalesQueues(scenario);
 
     faults = scenario.faults().stream().collect(groupingBy(Fault::target));
     for (Scenario.Show show : scenario.shows()) {
@@ -94,6 +96,10 @@ public final class World {
 
   Assets assets() {
     return assets;
+  }
+
+  SalesQueues sales() {
+    return sales;
   }
 
   Engine engine() {

@@ -1,5 +1,6 @@
 package com.lumendome.lab.sim;
 
+import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.config.SteeringMode;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.SyntheticHead;
@@ -41,6 +42,7 @@ public final class Story {
   private long watchUs;
   private int capacity;
   private int history;
+  private Optional<Integer> ticketUs = Optional.empty();
   private int threads = 1;
 
   public Story(double seconds) {
@@ -148,6 +150,11 @@ public final class Story {
     return this;
   }
 
+  public Story sellingIn(int us) {
+    ticketUs = Optional.of(us);
+    return this;
+  }
+
   public Story threads(int count) {
     threads = count;
     return this;
@@ -166,7 +173,7 @@ public final class Story {
             row.stream().map(id -> new Scenario.Site(id, linkMbps, beside(id))).toList(),
             viewers,
             faults,
-            new Scenario.Backend(1, 1, cache))
+            new Scenario.Backend(1, 1, cache, OriginLink.NEAR, false, 0, false, ticketUs))
         .steered(steering);
   }
 
