@@ -32,7 +32,12 @@ public record SaleOrder(NodeAccess access) {
 
   /** Returns once this origin has every change that was committed before the call. */
   public void catchUp() {
-    reach(access.log().read());
+    catchUp(access.log().read());
+  }
+
+  /** The same, with a read that began after the sale did. */
+  public void catchUp(CompletableFuture<Long> read) {
+    reach(read);
     if (!access.awaitInformed(MachineLoop.nowUs() + INFORMED_WAIT_US)) {
       throw refusal("the revocations from before the upgrade are not in the control log yet");
     }

@@ -38,6 +38,10 @@ final class SigningThreads implements AutoCloseable {
 
   /** Makes so many tickets, by their numbers, and blocks meanwhile. */
   <T> List<T> sign(int count, IntFunction<T> ticket) {
+    if (count == 1) {
+      // To hand it to another thread and back would cost as much again.
+      return List.of(ticket.apply(0));
+    }
     return IntStream.range(0, count)
         .boxed()
         .gather(Gatherers.windowFixed(SLICE))

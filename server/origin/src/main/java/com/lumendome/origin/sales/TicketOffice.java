@@ -1,5 +1,7 @@
 package com.lumendome.origin.sales;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
@@ -43,6 +45,9 @@ public final class TicketOffice {
 
   /** Over a second of signing on one core. */
   public static final int MAX_BATCH = 5_000;
+
+  /** The most that a sale waits for others to share its read with. A lone one does not wait. */
+  private static final int READ_PAUSE_MS = 4;
 
   static final Duration LONGEST_ADVANCE = Duration.ofDays(366);
 
@@ -137,6 +142,7 @@ public final class TicketOffice {
   private final NodeAccess access;
   private final FrontDoor door;
   private final SigningThreads threads;
+  private final SharedReads reads;
   private final Counter issued;
   private volatile Signing signing;
 
@@ -146,6 +152,7 @@ public final class TicketOffice {
     this.access = access;
     this.door = door;
     threads = node.own(new SigningThreads());
+    reads = new SharedReads(access.log()::read, CompletableFuture.delayedExecutor(READ_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run));
     issued = node.metrics().counter("lumen.tickets.issued");
     signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }
@@ -234,7 +241,7 @@ public final class TicketOffice {
             .toList();
     List<ViewerPlace> places = OrderPlaces.of(order, names.size(), door);
     SaleOrder sale = new SaleOrder(access);
-    sale.catchUp();
+    sale.catchUp(reads.read());
     Optional<Showing> showing =
         Optional.ofNullable(order.showing())
             .map(name -> ShowingOffice.find(access.log().part(Showings.KIND), name));
