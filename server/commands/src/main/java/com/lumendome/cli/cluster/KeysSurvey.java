@@ -17,9 +17,12 @@ final class KeysSurvey {
 
   private KeysSurvey() {}
 
-  /** Certificates are compared only where this machine has a copy. */
+  /** Only the operator's keys folder can say which are the present ones. */
   static List<String> mismatches(ClusterFile cluster, MapSurvey survey) {
     Keys keys = new Keys(cluster.settings().keys());
+    if (Files.notExists(keys.tokenFile(Privilege.OPERATOR)) || Files.notExists(keys.folder().resolve(Privilege.OPERATOR.digestsFile()))) {
+      return List.of();
+    }
     List<String> certificates = new ArrayList<>();
     List<String> credentials = new ArrayList<>();
     try {
