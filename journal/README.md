@@ -49,6 +49,8 @@ the fix, what was tried in vain, and its test.
 | [Backup and expiry](backup-and-expiry.md) | A log of deletes beside the keys; a restore never erases a show; two clocks must agree on expiry |
 | [Erasures in the log](erasures-in-the-log.md) | Only the control log decides a delete of traces; backups name eras; a group is sealed before it leaves |
 | [Trace schedules](trace-schedules.md) | Which missing fixes the random schedules of the stores notice |
+| [Groups without the first](independent-groups.md) | The log vouches for the list of groups, so a seat needs only its own |
+| [Roll-outs](roll-outs.md) | Waves in which no two edges share a neighbor, and the operator's own command to start a node |
 | [The operator's tools](operators-tools.md) | A file for each credential, a last good copy of the cluster file, and a drain that outlasts a crash |
 | [Unpublishing](unpublish.md) | Order it by nodes and storage first and clocks last; one request for each read or delete in a bucket |
 | [HTTP between nodes](node-http.md) | Keep the small server on Netty, which shares its port with peer messages |
@@ -125,6 +127,8 @@ the fix, what was tried in vain, and its test.
 | [Fixed shares](fixed-shares.md) | Equal parts from the log replace the keeper, for 0.04 dB |
 | [Admission by thresholds](admission-by-thresholds.md) | Three thresholds for each share, and why needs are still checked |
 | [Overload loops](overload-loops.md) | A site that is behind sends no second copies |
+| [Single sales](single-sales.md) | Sales share their reads of the log, and a lone ticket is signed in place |
+| [Kept maps](kept-maps.md) | A store keeps crowd maps on disk, and drops a show's with any viewer in them |
 | [The ticket rush](ticket-rush.md) | Native RSA, and ES256 |
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
 | [Showings](showings.md) | A showing's clock, and how players keep to it |

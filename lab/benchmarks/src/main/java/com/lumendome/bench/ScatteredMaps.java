@@ -1,9 +1,9 @@
 package com.lumendome.bench;
 
+import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.load.TraceLoad;
 import com.lumendome.host.files.Folders;
 import com.lumendome.lab.stores.StoreRig;
-import com.lumendome.bench.load.ProductJar;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.wire.MapWindow;
@@ -24,7 +24,8 @@ import picocli.CommandLine.Option;
 
 /**
  * One group of real trace stores, and sites' own caches of maps. Viewers join at random places in
- * the catalogue, play, and leave. The same catalogue is then watched from new sites, again and again.
+ * the catalogue, play, and leave. The same catalogue is then watched from new sites, again and
+ * again.
  */
 @Command(name = "crowd-maps", description = "Times the crowd maps of scattered viewers.")
 final class ScatteredMaps implements Callable<Integer> {
@@ -89,16 +90,27 @@ final class ScatteredMaps implements Callable<Integer> {
   private void play(StoreRig rig, int round) throws InterruptedException {
     SplittableRandom random = new SplittableRandom();
     long startNs = System.nanoTime();
-    List<List<Viewer>> audiences = IntStream.range(0, sites).<List<Viewer>>mapToObj(_ -> new ArrayList<>()).toList();
+    List<List<Viewer>> audiences =
+        IntStream.range(0, sites).<List<Viewer>>mapToObj(_ -> new ArrayList<>()).toList();
     for (int i = 0; i < viewers; i++) {
-      audiences.get(i % sites).add(new Viewer(random.nextInt(TraceLoad.SHOWS), random.nextInt(showS - playS - CHUNK_S), startNs + (long) (1e9 * joinS * i / viewers)));
+      audiences
+          .get(i % sites)
+          .add(
+              new Viewer(
+                  random.nextInt(TraceLoad.SHOWS),
+                  random.nextInt(showS - playS - CHUNK_S),
+                  startNs + (long) (1e9 * joinS * i / viewers)));
     }
     Histogram firstMs = new ConcurrentHistogram(2);
     Histogram laterMs = new ConcurrentHistogram(2);
     double cpuBeforeS = rig.cpuSeconds();
     while (System.nanoTime() - startNs < Duration.ofSeconds(playS).toNanos()) {
       IntStream.range(0, sites)
-          .mapToObj(site -> rig.atSite(site, (relay, nowUs) -> look(audiences.get(site), relay, nowUs, firstMs, laterMs)))
+          .mapToObj(
+              site ->
+                  rig.atSite(
+                      site,
+                      (relay, nowUs) -> look(audiences.get(site), relay, nowUs, firstMs, laterMs)))
           .toList()
           .forEach(CompletableFuture::join);
       Thread.sleep(STEP_MS);
@@ -117,7 +129,8 @@ final class ScatteredMaps implements Callable<Integer> {
   }
 
   /** Each viewer asks for the map of its segment. A wait counts from when it entered the window. */
-  private static boolean look(List<Viewer> audience, TraceRelay relay, long nowUs, Histogram firstMs, Histogram laterMs) {
+  private static boolean look(
+      List<Viewer> audience, TraceRelay relay, long nowUs, Histogram firstMs, Histogram laterMs) {
     long nowNs = System.nanoTime();
     for (Viewer viewer : audience) {
       if (nowNs - viewer.joinNs < 0) {
@@ -132,7 +145,10 @@ final class ScatteredMaps implements Callable<Integer> {
         if (viewer.mappedWindow < 0) {
           firstMs.recordValue(playedMs);
         } else {
-          laterMs.recordValue(playedMs - 1_000L * ((viewer.mappedWindow + 1L) * MapWindow.SEGMENTS - viewer.firstSegment));
+          laterMs.recordValue(
+              playedMs
+                  - 1_000L
+                      * ((viewer.mappedWindow + 1L) * MapWindow.SEGMENTS - viewer.firstSegment));
         }
         viewer.mappedWindow = window;
       }

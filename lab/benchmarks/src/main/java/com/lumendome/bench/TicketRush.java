@@ -1,7 +1,5 @@
 package com.lumendome.bench;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import com.lumendome.keys.Ticket;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Role;
@@ -9,6 +7,7 @@ import com.lumendome.config.SiteSpec;
 import com.lumendome.host.files.Folders;
 import com.lumendome.keys.Keys;
 import com.lumendome.keys.LocalCluster;
+import com.lumendome.keys.Ticket;
 import com.lumendome.keys.TicketAlgorithm;
 import com.lumendome.keys.TicketKeys;
 import com.lumendome.keys.Tickets;
@@ -35,6 +34,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -63,10 +63,15 @@ final class TicketRush implements Callable<Integer> {
   @Option(names = "--tickets", description = "In each order.")
   int tickets = TicketOffice.MAX_BATCH;
 
-  @Option(names = "--shows", description = "In the catalogue. Orders name them by title, a few far more often than the rest.")
+  @Option(
+      names = "--shows",
+      description =
+          "In the catalogue. Orders name them by title, a few far more often than the rest.")
   int shows = 1;
 
-  @Option(names = "--rounds", description = "How often all that is sold. The first warms the origin's code up.")
+  @Option(
+      names = "--rounds",
+      description = "How often all that is sold. The first warms the origin's code up.")
   int rounds = 1;
 
   @Option(names = "--at-once", description = "Orders under way.")
@@ -97,7 +102,12 @@ final class TicketRush implements Callable<Integer> {
     new TicketKeys(new Keys(cluster.settings().keys()), InstantSource.system())
         .add(Duration.ZERO, algorithm);
     List<String> ids =
-        IntStream.range(0, shows).boxed().gather(Gatherers.mapConcurrent(PUBLISHED_AT_ONCE, (Integer show) -> publish(cluster, show))).toList();
+        IntStream.range(0, shows)
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PUBLISHED_AT_ONCE, (Integer show) -> publish(cluster, show)))
+            .toList();
     List<Process> processes = new ArrayList<>();
     List<Node> fleet = new ArrayList<>();
     try (OperatorClient client = new OperatorClient(cluster, Duration.ofMinutes(2))) {
@@ -132,8 +142,10 @@ final class TicketRush implements Callable<Integer> {
   private static String publish(ClusterFile cluster, int show) {
     Path apart = cluster.settings().data().resolve("show" + show);
     try {
-      String id = new Publisher(apart).publish("show" + show, show, 1, BYTE_SCALE, _ -> {}).id().toString();
-      Files.move(apart.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
+      String id =
+          new Publisher(apart).publish("show" + show, show, 1, BYTE_SCALE, _ -> {}).id().toString();
+      Files.move(
+          apart.resolve(id), Files.createDirectories(cluster.settings().shows()).resolve(id));
       return id;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -150,15 +162,18 @@ final class TicketRush implements Callable<Integer> {
       SplittableRandom random)
       throws IOException, InterruptedException {
     // Zipf's law, with an exponent of 1.
-    int[] wanted = random.doubles(orders).mapToInt(draw -> (int) Math.pow(shows + 1, draw) - 1).toArray();
+    int[] wanted =
+        random.doubles(orders).mapToInt(draw -> (int) Math.pow(shows + 1, draw) - 1).toArray();
     List<Map<String, Object>> all =
         IntStream.range(0, orders)
             .mapToObj(
                 order ->
                     Map.<String, Object>of(
                         "show", "show" + wanted[order],
-                        "viewers", IntStream.range(0, tickets).mapToObj(i -> order + "-" + i).toList(),
-                        "location", Stream.generate(() -> anywhere(random)).limit(tickets).toList()))
+                        "viewers",
+                            IntStream.range(0, tickets).mapToObj(i -> order + "-" + i).toList(),
+                        "location",
+                            Stream.generate(() -> anywhere(random)).limit(tickets).toList()))
             .toList();
     Sale[] sales = new Sale[orders];
     AtomicInteger next = new AtomicInteger();
@@ -171,14 +186,19 @@ final class TicketRush implements Callable<Integer> {
             sales[order] = buy(client, all.get(order));
           }
         };
-    Stream.generate(() -> CompletableFuture.runAsync(storefront, Thread::startVirtualThread)).limit(atOnce).toList().forEach(CompletableFuture::join);
+    Stream.generate(() -> CompletableFuture.runAsync(storefront, Thread::startVirtualThread))
+        .limit(atOnce)
+        .toList()
+        .forEach(CompletableFuture::join);
     double tookS = (System.nanoTime() - startNs) / 1e9;
     long originUs = cpuUs(processes.subList(0, 1)) - originBeforeUs;
     long registrarsUs = cpuUs(processes) - allBeforeUs - originUs;
     long slowestMs = health.slowestMs();
     long good =
-        IntStream.range(0, orders).parallel()
-            .mapToLong(order -> countGood(keys, sales[order].issued, order, showIds.get(wanted[order])))
+        IntStream.range(0, orders)
+            .parallel()
+            .mapToLong(
+                order -> countGood(keys, sales[order].issued, order, showIds.get(wanted[order])))
             .sum();
     long homes =
         Stream.of(sales)
@@ -189,7 +209,15 @@ final class TicketRush implements Callable<Integer> {
     long[] tookNs = Stream.of(sales).mapToLong(Sale::tookNs).sorted().toArray();
     System.out.printf(
         "%,d good tickets of %,d for %d homes in %.1f s, %.0f a second; p99 %.1f ms; CPU for each %d us, and %d at registrars; health %d ms%n",
-        good, (long) orders * tickets, homes, tookS, good / tookS, tookNs[orders * 99 / 100] / 1e6, originUs / good, registrarsUs / good, slowestMs);
+        good,
+        (long) orders * tickets,
+        homes,
+        tookS,
+        good / tookS,
+        tookNs[orders * 99 / 100] / 1e6,
+        originUs / good,
+        registrarsUs / good,
+        slowestMs);
   }
 
   private static long countGood(Tickets keys, TicketOffice.Issued issued, int order, String show) {
@@ -197,19 +225,23 @@ final class TicketRush implements Callable<Integer> {
         .filter(
             i -> {
               Ticket ticket = keys.verify(issued.tickets().get(i));
-              return ticket.viewer().equals(order + "-" + i) && ticket.show().toString().equals(show);
+              return ticket.viewer().equals(order + "-" + i)
+                  && ticket.show().toString().equals(show);
             })
         .count();
   }
 
   private static long cpuUs(List<Process> processes) {
-    return processes.stream().mapToLong(it -> it.info().totalCpuDuration().orElseThrow().toNanos() / 1_000).sum();
+    return processes.stream()
+        .mapToLong(it -> it.info().totalCpuDuration().orElseThrow().toNanos() / 1_000)
+        .sum();
   }
 
   private static Sale buy(OperatorClient client, Map<String, Object> order) {
     try {
       long startNs = System.nanoTime();
-      TicketOffice.Issued issued = client.post(ORIGIN, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
+      TicketOffice.Issued issued =
+          client.post(ORIGIN, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class);
       return new Sale(issued, System.nanoTime() - startNs);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

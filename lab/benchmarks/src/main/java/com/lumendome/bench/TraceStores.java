@@ -47,7 +47,8 @@ final class TraceStores implements Callable<Integer> {
 
   @Option(
       names = "--delete",
-      description = "Last, time the delete of a viewer and of a show, until their bytes are off the disks.")
+      description =
+          "Last, time the delete of a viewer and of a show, until their bytes are off the disks.")
   boolean delete;
 
   @Override

@@ -1,9 +1,5 @@
 package com.lumendome.config;
 
-import java.util.List;
-import java.util.Set;
-import java.nio.file.Path;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -13,7 +9,11 @@ import com.lumendome.media.BadInputException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.zip.GZIPInputStream;
 
 /**
@@ -70,7 +70,11 @@ public record MapEdition(String cluster, long index, int version, String packed)
         .items("registrar_groups")
         .stream()
         .skip(1)
-        .map(group -> group.items("members").stream().map(it -> it.get("id").text()).collect(Collectors.toSet()))
+        .map(
+            group ->
+                group.items("members").stream()
+                    .map(it -> it.get("id").text())
+                    .collect(Collectors.toSet()))
         .toList();
   }
 

@@ -117,7 +117,8 @@ public final class KeyMaker {
     String token = newToken();
     writePublic(
         privilege.digestsFile(),
-        Stream.concat(keys.tokenDigests(privilege).stream(), Stream.of(Digest.of(token.getBytes(UTF_8))))
+        Stream.concat(
+                keys.tokenDigests(privilege).stream(), Stream.of(Digest.of(token.getBytes(UTF_8))))
             .map(digest -> digest + "\n")
             .collect(Collectors.joining()));
     writePrivate(privilege.tokenFile, token + "\n");

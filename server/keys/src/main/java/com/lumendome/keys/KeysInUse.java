@@ -22,7 +22,12 @@ public record KeysInUse(@Nullable String certificate, String credentials) {
   }
 
   public static String nameOf(Collection<Digest> credentials) {
-    String all = credentials.stream().map(Digest::toString).distinct().sorted().collect(Collectors.joining());
+    String all =
+        credentials.stream()
+            .map(Digest::toString)
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining());
     return Digest.of(all.getBytes(UTF_8)).toString().substring(0, DIGEST_CHARS);
   }
 }

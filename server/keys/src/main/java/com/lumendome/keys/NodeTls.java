@@ -33,7 +33,7 @@ public record NodeTls(SslContext server, SslContext client, CertificateEnd end, 
         Tls.nodeServer(own, authorities),
         Tls.nodeClient(own, authorities),
         Collections.min(List.of(ownEnd, authorityEnd)),
- KeysInUse.serialOf(own.certificate()));
+        KeysInUse.serialOf(own.certificate()));
   }
 
   /**

@@ -1,7 +1,7 @@
 package com.lumendome.node;
 
-import com.lumendome.keys.KeysInUse;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.keys.KeysInUse;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

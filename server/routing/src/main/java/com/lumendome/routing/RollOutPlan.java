@@ -20,7 +20,10 @@ import java.util.stream.Stream;
  * @param fleet the edges
  */
 public record RollOutPlan(
-    FleetMap fleet, List<List<String>> registrars, List<List<String>> stores, List<String> origins) {
+    FleetMap fleet,
+    List<List<String>> registrars,
+    List<List<String>> stores,
+    List<String> origins) {
   public static RollOutPlan of(ClusterFile cluster) {
     return new RollOutPlan(
         FleetMap.of(cluster),
@@ -62,7 +65,8 @@ public record RollOutPlan(
 
   /** Those that do the node's work while it is down: its neighbors, or the rest of its group. */
   public List<String> standIns(String node) {
-    List<List<String>> groups = Stream.of(registrars, stores, List.of(origins)).flatMap(List::stream).toList();
+    List<List<String>> groups =
+        Stream.of(registrars, stores, List.of(origins)).flatMap(List::stream).toList();
     return Stream.concat(groupOf(node, groups).stream(), fleet.beside(node).stream())
         .filter(other -> !other.equals(node))
         .toList();

@@ -11,16 +11,20 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RollOutPlanTest {
-  private static final List<List<String>> REGISTRARS = List.of(List.of("r1", "r2", "r3"), List.of("r4", "r5", "r6"));
+  private static final List<List<String>> REGISTRARS =
+      List.of(List.of("r1", "r2", "r3"), List.of("r4", "r5", "r6"));
   private static final List<List<String>> STORES = List.of(List.of("t1", "t2", "t3"));
 
   @Test
   void aRingOf240TakesSixWavesOfEdges() {
-    RollOutPlan plan = fleet(240, site -> IntStream.of(1, 2, 238, 239).map(step -> (site + step) % 240));
+    RollOutPlan plan =
+        fleet(240, site -> IntStream.of(1, 2, 238, 239).map(step -> (site + step) % 240));
 
     List<List<String>> waves = plan.waves(plan.everyNode(), plan.usualEdgesAtOnce());
 
-    assertThat(waves).map(List::size).containsExactly(2, 2, 2, 1, 1, 1, 1, 48, 48, 48, 48, 47, 1, 1);
+    assertThat(waves)
+        .map(List::size)
+        .containsExactly(2, 2, 2, 1, 1, 1, 1, 48, 48, 48, 48, 47, 1, 1);
     assertThat(waves.getFirst()).containsExactly("r1", "r4");
     assertThat(waves.getLast()).containsExactly("o2");
   }
@@ -30,14 +34,20 @@ class RollOutPlanTest {
   void noWaveHasNeighborsOrTwoEdgesWithOneInCommon() {
     for (int seed = 0; seed < 50; seed++) {
       Random random = new Random(seed);
-      RollOutPlan plan = fleet(60, site -> random.ints(random.nextInt(5), 0, 60).filter(it -> it != site).distinct());
+      RollOutPlan plan =
+          fleet(
+              60,
+              site -> random.ints(random.nextInt(5), 0, 60).filter(it -> it != site).distinct());
 
       List<List<String>> waves = plan.waves(plan.everyNode(), 7);
 
-      assertThat(waves.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(plan.everyNode());
+      assertThat(waves.stream().flatMap(List::stream))
+          .containsExactlyInAnyOrderElementsOf(plan.everyNode());
       for (List<String> wave : waves) {
         Stream<String> refuges =
-            plan.fleet().entries().stream().filter(it -> wave.contains(it.id())).flatMap(it -> it.neighbors().stream());
+            plan.fleet().entries().stream()
+                .filter(it -> wave.contains(it.id()))
+                .flatMap(it -> it.neighbors().stream());
         assertThat(Stream.concat(wave.stream(), refuges)).doesNotHaveDuplicates();
         assertThat(wave).hasSizeBetween(1, 7);
       }
@@ -53,7 +63,14 @@ class RollOutPlanTest {
   private static RollOutPlan fleet(int sites, IntFunction<IntStream> neighbors) {
     List<FleetMap.Entry> entries =
         IntStream.range(0, sites)
-            .mapToObj(site -> new FleetMap.Entry("s" + site, neighbors.apply(site).mapToObj(it -> "s" + it).toList(), SitePlace.UNSTATED, 100, false))
+            .mapToObj(
+                site ->
+                    new FleetMap.Entry(
+                        "s" + site,
+                        neighbors.apply(site).mapToObj(it -> "s" + it).toList(),
+                        SitePlace.UNSTATED,
+                        100,
+                        false))
             .toList();
     return new RollOutPlan(new FleetMap(entries), REGISTRARS, STORES, List.of("o1", "o2"));
   }

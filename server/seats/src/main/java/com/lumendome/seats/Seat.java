@@ -46,13 +46,7 @@ public final class Seat {
 
   private boolean outlasted;
 
-  Seat(
-      long key,
-      long counter,
-      long nonce,
-      Majority yeses,
-      GroupClient group,
-      SeatKeeper keeper) {
+  Seat(long key, long counter, long nonce, Majority yeses, GroupClient group, SeatKeeper keeper) {
     this.key = key;
     this.counter = counter;
     this.nonce = nonce;
@@ -65,9 +59,7 @@ public final class Seat {
 
   /** Whether no other site can hold this viewer's seat at any time in the span. */
   public boolean covers(long fromUs, long untilUs) {
-    return renewing
-        && yeses.covers(fromUs, untilUs)
-        && keeper.mayGrant(fromUs, untilUs);
+    return renewing && yeses.covers(fromUs, untilUs) && keeper.mayGrant(fromUs, untilUs);
   }
 
   /**
@@ -99,7 +91,10 @@ public final class Seat {
     return nowUs < rankedUntilUs ? counter : 0;
   }
 
-  /** Whether the registrars that this seat needs have given no majority of answers for a lease, or nobody vouches for the site's list of them. */
+  /**
+   * Whether the registrars that this seat needs have given no majority of answers for a lease, or
+   * nobody vouches for the site's list of them.
+   */
   public boolean unreachable(long nowUs) {
     return group.unreachable(nowUs) || keeper.lacksVoucher(nowUs);
   }

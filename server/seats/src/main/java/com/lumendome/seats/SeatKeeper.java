@@ -30,7 +30,8 @@ public final class SeatKeeper implements PeerMachine {
   private long mapMismatches;
 
   /**
-   * Starts with no seats, and takes its map for the log's until it is {@link #vouchedBy told} otherwise.
+   * Starts with no seats, and takes its map for the log's until it is {@link #vouchedBy told}
+   * otherwise.
    *
    * @param incarnation random, and new at every start of the site
    */
@@ -59,8 +60,7 @@ public final class SeatKeeper implements PeerMachine {
     GroupClient group = groups.get(index);
     Seat earlier = group.seatOf(key);
     Majority yeses = new Majority(map.groups().get(index).size());
-    Seat seat =
-        new Seat(key, Math.max(0, counter), nonce, yeses, group, this);
+    Seat seat = new Seat(key, Math.max(0, counter), nonce, yeses, group, this);
     if (earlier != null && earlier.renewing()) {
       if (earlier.newerThan(seat)) {
         end(seat, earlier);

@@ -21,9 +21,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GroupFaultsTest {
   private static final List<List<String>> GROUPS =
       List.of(List.of("r1", "r2", "r3"), List.of("r4", "r5", "r6"), List.of("r7", "r8", "r9"));
-  private static final List<SeatMap> MAPS = List.of(map(0), map(0, 1), map(0, 1, 2), map(0, 2), map(0, 2, 1));
+  private static final List<SeatMap> MAPS =
+      List.of(map(0), map(0, 1), map(0, 1, 2), map(0, 2), map(0, 2, 1));
   private static final List<String> SITES = List.of("a", "b", "c");
-  private static final List<String> VIEWERS = IntStream.range(0, 12).mapToObj(i -> "v" + i).toList();
+  private static final List<String> VIEWERS =
+      IntStream.range(0, 12).mapToObj(i -> "v" + i).toList();
 
   /** A rule of the change of groups. */
   enum Rule {
@@ -77,7 +79,8 @@ class GroupFaultsTest {
   void withoutAnyOneRuleSomeViewerHasTwo(Rule broken) {
     List<Rule> rules = new ArrayList<>(List.of(Rule.values()));
     rules.remove(broken);
-    assertThat(LongStream.range(0, 200)).anyMatch(seed -> !new History(seed, Set.copyOf(rules)).world.overlaps.isEmpty());
+    assertThat(LongStream.range(0, 200))
+        .anyMatch(seed -> !new History(seed, Set.copyOf(rules)).world.overlaps.isEmpty());
   }
 
   private static SeatMap map(int... groups) {
@@ -141,16 +144,23 @@ class GroupFaultsTest {
       Node node = world.site(site, follower.running, 0.99);
       VIEWERS.forEach(viewer -> node.claim(viewer, 1, 0));
       // It may catch up from any neighbor, however far that lags.
-      hear(site, rules.contains(Rule.CATCH_UP_AT_A_START) ? Math.max(indexOnDisk, oldest) : indexOnDisk);
+      hear(
+          site,
+          rules.contains(Rule.CATCH_UP_AT_A_START) ? Math.max(indexOnDisk, oldest) : indexOnDisk);
     }
 
     private void hear(String site, int index) {
       Follower follower = followers.get(site);
       follower.index = index;
       Entry entry = log.get(index);
-      SeatMap confirmed = rules.contains(Rule.WAIT_FOR_THE_CONFIRMATION) ? entry.confirmed : entry.latest;
-      SeatMap latest = rules.contains(Rule.STOP_FOR_AN_UNCONFIRMED_LIST) ? entry.latest : entry.confirmed;
-      world.node(site).keeper().vouchedBy(Voucher.of(later(follower.running), later(confirmed), later(latest)));
+      SeatMap confirmed =
+          rules.contains(Rule.WAIT_FOR_THE_CONFIRMATION) ? entry.confirmed : entry.latest;
+      SeatMap latest =
+          rules.contains(Rule.STOP_FOR_AN_UNCONFIRMED_LIST) ? entry.latest : entry.confirmed;
+      world
+          .node(site)
+          .keeper()
+          .vouchedBy(Voucher.of(later(follower.running), later(confirmed), later(latest)));
     }
 
     /** One step of {@code map apply}. */

@@ -39,7 +39,10 @@ class MapChangeTest {
     }
   }
 
-  /** Before the log has a list. Nodes take up the new map in any order, while each viewer is at two sites. */
+  /**
+   * Before the log has a list. Nodes take up the new map in any order, while each viewer is at two
+   * sites.
+   */
   @Property(tries = 200)
   void theOldMapIsOutOfServiceBeforeTheNewOneGrants(@ForAll long seed) {
     SeatWorld world = new SeatWorld(seed);

@@ -1,6 +1,5 @@
 package com.lumendome.bench.load;
 
-import java.util.stream.IntStream;
 import com.lumendome.lab.stores.StoreRig;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
@@ -17,13 +16,15 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
 
 /** Viewers who upload chunks like a player's, each of which can be made again from its index. */
 public final class TraceLoad {
   public static final int SHOWS = 10;
-  private static final List<Digest> SHOW_IDS = IntStream.range(0, SHOWS).mapToObj(it -> Digest.of(new byte[] {(byte) it})).toList();
+  private static final List<Digest> SHOW_IDS =
+      IntStream.range(0, SHOWS).mapToObj(it -> Digest.of(new byte[] {(byte) it})).toList();
   private static final int SAMPLES = 100;
   private static final int SAMPLE_MS = 50;
 
@@ -52,7 +53,8 @@ public final class TraceLoad {
       samples.add(
           new TraceChunk.Sample((number * SAMPLES + i) * SAMPLE_MS, new Pose(yawDeg, pitchDeg)));
     }
-    return new Chunk(show(viewer % SHOWS), "v" + viewer, new TraceChunk(viewer, number, samples).encode());
+    return new Chunk(
+        show(viewer % SHOWS), "v" + viewer, new TraceChunk(viewer, number, samples).encode());
   }
 
   /** Empty unless the chunk is, byte for byte, one of this load's. */

@@ -1,13 +1,12 @@
 package com.lumendome.lab.scenario;
 
-import com.lumendome.routing.RollOutPlan;
-import java.util.stream.IntStream;
 import com.lumendome.config.YamlValue;
 import com.lumendome.lab.scenario.Fault.Direction;
 import com.lumendome.lab.scenario.Fault.From;
 import com.lumendome.lab.scenario.Scenario.Backend;
 import com.lumendome.lab.scenario.Scenario.Site;
 import com.lumendome.media.Manifest;
+import com.lumendome.routing.RollOutPlan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads a scenario's faults, and refuses those that could have no effect. */
@@ -46,7 +46,12 @@ final class FaultList {
     }
     sites.forEach(site -> machinesByName.put(site.machines().site(), site.machines().ids()));
     this.otherNodes = backend.nodes();
-    this.plan = new RollOutPlan(Scenario.fleetMapOf(sites), backend.registrars(), backend.traceStores(), backend.origins());
+    this.plan =
+        new RollOutPlan(
+            Scenario.fleetMapOf(sites),
+            backend.registrars(),
+            backend.traceStores(),
+            backend.origins());
     this.registrars = backend.registrars().stream().flatMap(List::stream).toList();
   }
 
@@ -68,13 +73,17 @@ final class FaultList {
   private Stream<Fault> rollOut(YamlValue entry) {
     List<List<String>> waves = plan.waves(plan.everyNode(), plan.usualEdgesAtOnce());
     long atUs = microseconds(entry.get("at_s"));
-    long waveUs = Math.round(ScenarioReader.positive(entry.get("wave_s"), Manifest.MAX_SEGMENTS) * 1e6);
+    long waveUs =
+        Math.round(ScenarioReader.positive(entry.get("wave_s"), Manifest.MAX_SEGMENTS) * 1e6);
     if (atUs + waves.size() * waveUs > durationUs) {
       throw entry.error("its %d waves end after the run".formatted(waves.size()));
     }
     return IntStream.range(0, waves.size())
         .boxed()
-        .flatMap(wave -> waves.get(wave).stream().map(id -> new Fault.Restart(atUs + wave * waveUs, id, true)));
+        .flatMap(
+            wave ->
+                waves.get(wave).stream()
+                    .map(id -> new Fault.Restart(atUs + wave * waveUs, id, true)));
   }
 
   /** A fault on a region, or on a site of several machines, befalls them all. */

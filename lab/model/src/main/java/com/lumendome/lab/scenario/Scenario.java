@@ -246,7 +246,8 @@ public record Scenario(
    * @param routed whether players ask the front door for their homes
    * @param bucketServers how many S3 servers hold the shows in a real run; with none, origins do
    * @param bucketCache whether sites reach the first of them through nginx
-   * @param ticketUs if viewers buy their tickets as they join, how long one keeps a simulated origin busy
+   * @param ticketUs if viewers buy their tickets as they join, how long one keeps a simulated
+   *     origin busy
    */
   public record Backend(
       int registrarGroups,

@@ -1,6 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import java.util.function.Function;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.lab.viewer.Spectator;
@@ -30,6 +29,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
@@ -59,7 +59,8 @@ final class Section {
   /** When each of those present is next due. A cycle reads only this, which stays in the cache. */
   private long[] wakeAtUs = new long[1];
 
-  private Function<ViewerScript, CompletableFuture<ViewerScript>> boxOffice = CompletableFuture::completedFuture;
+  private Function<ViewerScript, CompletableFuture<ViewerScript>> boxOffice =
+      CompletableFuture::completedFuture;
   private int buying;
   private int gaveUp;
   private long rejected;

@@ -1,7 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import java.util.concurrent.CompletableFuture;
-import java.io.UncheckedIOException;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.lab.scenario.Scenario;
@@ -17,6 +15,7 @@ import com.lumendome.state.catalogue.Showing;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -26,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,5 @@
 package com.lumendome.lab.stores;
 
-import com.lumendome.machine.PeerMachine;
-import java.util.function.BiFunction;
 import com.lumendome.config.Address;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -10,6 +8,7 @@ import com.lumendome.config.Settings;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.keys.KeyMaker;
 import com.lumendome.keys.LocalCluster;
+import com.lumendome.machine.PeerMachine;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.seats.RegistrarServer;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -151,15 +151,18 @@ public final class StoreRig implements AutoCloseable {
         .loop()
         .execute(
             nowUs ->
-                site.relay
-                    .upload(chunk.show(), chunk.viewer(), chunk.bytes(), result::complete, nowUs));
+                site.relay.upload(
+                    chunk.show(), chunk.viewer(), chunk.bytes(), result::complete, nowUs));
     return result;
   }
 
   /** The sites forget their crowd maps. No upload may be under way. */
   public void emptyRelays() {
     for (Site site : sites) {
-      site.node.loop().call(_ -> site.relay = new TraceRelay(cluster.traceIds(), site.node.peers())).join();
+      site.node
+          .loop()
+          .call(_ -> site.relay = new TraceRelay(cluster.traceIds(), site.node.peers()))
+          .join();
     }
   }
 

@@ -20,14 +20,18 @@ final class SalesQueues {
     long[] freeAtUs = new long[backend.origins().size()];
     Arrays.fill(freeAtUs, Long.MIN_VALUE);
     List<Scenario.Viewer> viewers =
-        scenario.viewers().stream().sorted(Comparator.comparingLong(Scenario.Viewer::joinUs)).toList();
+        scenario.viewers().stream()
+            .sorted(Comparator.comparingLong(Scenario.Viewer::joinUs))
+            .toList();
     // One round trip to the storefront, one on to the origin, and one for its read of the log.
     long backendUs = 2 * backend.originLink().rttUs();
     for (int i = 0; i < viewers.size(); i++) {
       Scenario.Viewer viewer = viewers.get(i);
       int origin = i % freeAtUs.length;
-      freeAtUs[origin] = Math.max(freeAtUs[origin], viewer.joinUs()) + backend.ticketUs().orElseThrow();
-      soldAtUs.put(viewer, freeAtUs[origin] + scenario.roundTripUs(viewer, viewer.site()) + backendUs);
+      freeAtUs[origin] =
+          Math.max(freeAtUs[origin], viewer.joinUs()) + backend.ticketUs().orElseThrow();
+      soldAtUs.put(
+          viewer, freeAtUs[origin] + scenario.roundTripUs(viewer, viewer.site()) + backendUs);
     }
   }
 

@@ -12,6 +12,12 @@ class JoinRushTest {
   }
 
   private static double stalledS(int ticketUs) {
-    return new Story(12).viewers(10, "A").sellingIn(ticketUs).simulation().measure().quality().stallS();
+    return new Story(12)
+        .viewers(10, "A")
+        .sellingIn(ticketUs)
+        .simulation()
+        .measure()
+        .quality()
+        .stallS();
   }
 }

@@ -1,6 +1,5 @@
 package com.lumendome.lab.sim;
 
-import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.config.SteeringMode;
 import com.lumendome.lab.heads.Fireworks;
 import com.lumendome.lab.heads.SyntheticHead;
@@ -9,6 +8,7 @@ import com.lumendome.lab.heads.TraceSource;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.policy.Policy;
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.scenario.OriginLink;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.media.Assets;
 import java.io.IOException;

@@ -27,7 +27,8 @@ class StarvedMachinesTest {
     Map<String, Double> rates = Map.of("link_rate", 100.0, "base_rate", basePercent);
     NodeStatus.MapUsed map = NodeStatus.MapUsed.of(now);
     NodeStatus edge =
-        new NodeStatus("s1", "edge", 1, 1, null, null, null, List.of(), "", "", map, null, null, rates);
+        new NodeStatus(
+            "s1", "edge", 1, 1, null, null, null, List.of(), "", "", map, null, null, rates);
 
     assertThat(StarvedMachines.among(Stream.of(edge), now, ClusterFile.read(file)))
         .isEqualTo(starves ? List.of("s1") : List.of());

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
-import com.lumendome.keys.LocalCluster;
 import com.lumendome.host.Json;
+import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.system.cluster.InProcess;
@@ -26,8 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * How a roll-out goes on, stops and resumes. Each node is a stand-in, whose file in the folder has a
- * line with the version for each of its restarts.
+ * How a roll-out goes on, stops and resumes. Each node is a stand-in, whose file in the folder has
+ * a line with the version for each of its restarts.
  */
 class FleetRollOutTest {
   @TempDir Path folder;
@@ -45,7 +45,9 @@ class FleetRollOutTest {
     cluster = ClusterFile.read(file);
     for (Member node : cluster.members()) {
       Files.createFile(folder.resolve(node.id()));
-      servers.add(HttpServer.create(node.address().resolve(), 0, NodeStatus.PATH, it -> answer(node.id(), it)));
+      servers.add(
+          HttpServer.create(
+              node.address().resolve(), 0, NodeStatus.PATH, it -> answer(node.id(), it)));
       servers.getLast().start();
     }
   }
@@ -59,23 +61,38 @@ class FleetRollOutTest {
   void anUpgradeStopsAtAWrongVersionAndThenGoesOnWithTheRest() throws IOException {
     String spoiled = "[ $NODE = s5 ] && v=0.6.1 || v=" + Node.VERSION + "; " + startWith("$v");
 
-    assertThat(InProcess.lumen(file, 3, "upgrade nodes", "--with", spoiled))
-        .contains("s5: it came back with version 0.6.1");
-    assertThat(restarted()).containsExactly("registrar1", "registrar2", "registrar3", "traces1", "traces2", "traces3", "s1", "s2", "s5");
+    assertThat(InProcess.lumen(file, 3, "upgrade nodes", "--with", spoiled, "--json"))
+        .contains("s5: it came back with version 0.6.1", "\"failed\":{\"s5\":", "[\"s2\",\"s5\"]");
+    assertThat(restarted())
+        .containsExactly(
+            "registrar1",
+            "registrar2",
+            "registrar3",
+            "traces1",
+            "traces2",
+            "traces3",
+            "s1",
+            "s2",
+            "s5");
 
-    assertThat(InProcess.lumen(file, 0, "upgrade nodes", "--with", startWith(Node.VERSION))).contains("Every node runs");
+    assertThat(InProcess.lumen(file, 0, "upgrade nodes", "--with", startWith(Node.VERSION)))
+        .contains("Every node runs");
     for (Member node : cluster.members()) {
-      assertThat(restartsOf(node.id())).hasSize(node.id().equals("s5") ? 2 : 1).endsWith(Node.VERSION);
+      assertThat(restartsOf(node.id()))
+          .hasSize(node.id().equals("s5") ? 2 : 1)
+          .endsWith(Node.VERSION);
     }
   }
 
   @Test
   void aRestartStopsAtAFailedCommandAndSaysHowToGoOn() throws Exception {
-    String failing = "[ $ROLE != traces ] || { echo no route to $HOST; exit 7; }; " + startWith("0.6.1");
+    String failing =
+        "[ $ROLE != traces ] || { echo no route to $HOST; exit 7; }; " + startWith("0.6.1");
 
     String said = InProcess.lumen(file, 3, "restart", "--with", failing);
 
-    assertThat(said).contains("traces1: its command exited with 7: no route to 127.0.0.1", "--since");
+    assertThat(said)
+        .contains("traces1: its command exited with 7: no route to 127.0.0.1", "--since");
     assertThat(restarted()).containsExactly("registrar1", "registrar2", "registrar3");
     String aMinuteAgo = Instant.now().minusSeconds(60).toString();
     assertThat(InProcess.lumen(file, 0, "restart", "--since", aMinuteAgo, "--dry-run"))
@@ -86,9 +103,18 @@ class FleetRollOutTest {
   @Test
   void aSkippedMemberDoesNotCostItsGroupTheMajority() {
     unready.add("traces3");
-    assertThat(InProcess.lumen(file, 3, "restart", "--with", startWith("0.6.1"))).contains("nothing was restarted", "traces3");
+    assertThat(InProcess.lumen(file, 3, "restart", "--with", startWith("0.6.1")))
+        .contains("nothing was restarted", "traces3");
 
-    assertThat(InProcess.lumen(file, 3, "restart", "--with", startWith("0.6.1"), "--skip=traces3", "--timeout-s=5"))
+    assertThat(
+            InProcess.lumen(
+                file,
+                3,
+                "restart",
+                "--with",
+                startWith("0.6.1"),
+                "--skip=traces3",
+                "--timeout-s=5"))
         .contains("stopped before traces1", "not ready: traces3");
     assertThat(restarted()).containsExactly("registrar1", "registrar2", "registrar3");
   }
@@ -97,7 +123,9 @@ class FleetRollOutTest {
   void aSiteIsNotRestartedWhileAllItsNeighborsAreDown() {
     unready.addAll(List.of("s2", "s10"));
 
-    assertThat(InProcess.lumen(file, 3, "restart", "--with", startWith("0.6.1"), "--skip=s2,s10", "--timeout-s=5"))
+    assertThat(
+            InProcess.lumen(
+                file, 3, "restart", "--with", startWith("0.6.1"), "--skip=s2,s10", "--timeout-s=5"))
         .contains("stopped before s1");
     assertThat(restarted()).doesNotContain("s1");
   }
@@ -115,7 +143,10 @@ class FleetRollOutTest {
   }
 
   private List<String> restarted() {
-    return cluster.members().stream().map(Member::id).filter(id -> folder.resolve(id).toFile().length() > 0).toList();
+    return cluster.members().stream()
+        .map(Member::id)
+        .filter(id -> folder.resolve(id).toFile().length() > 0)
+        .toList();
   }
 
   private List<String> restartsOf(String id) throws IOException {

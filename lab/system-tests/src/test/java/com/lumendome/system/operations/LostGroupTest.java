@@ -48,9 +48,17 @@ class LostGroupTest {
       ClusterFile cluster = nodes.cluster();
       soon(() -> assertThat(status(cluster).path("problem").isString()).isFalse());
       for (int group : List.of(0, 1, 1)) {
-        String viewer = IntStream.iterate(100 * players.size(), it -> it + 1).mapToObj(it -> "v" + it).filter(it -> SeatMap.of(cluster).groupOf(it) == group).findFirst().orElseThrow();
+        String viewer =
+            IntStream.iterate(100 * players.size(), it -> it + 1)
+                .mapToObj(it -> "v" + it)
+                .filter(it -> SeatMap.of(cluster).groupOf(it) == group)
+                .findFirst()
+                .orElseThrow();
         String ticket = nodes.lumen(0, "ticket", "encore", viewer).lines().toList().getLast();
-        players.add(new Viewing(ticket, cluster.viewerUrl(cluster.site("s1"))).trust(folder.resolve("keys/public/ca.pem")).open());
+        players.add(
+            new Viewing(ticket, cluster.viewerUrl(cluster.site("s1")))
+                .trust(folder.resolve("keys/public/ca.pem"))
+                .open());
         players.getLast().look(Pose.FRONT);
       }
       awaitSeated(cluster, 3);
@@ -67,7 +75,10 @@ class LostGroupTest {
       awaitSeated(cluster, 3);
 
       nodes.stop(FIRST);
-      soon(() -> assertThat(status(cluster).path("warnings").toString()).contains("some viewers get only base layer"));
+      soon(
+          () ->
+              assertThat(status(cluster).path("warnings").toString())
+                  .contains("some viewers get only base layer"));
       awaitSeated(cluster, 2);
       assertThat(status(cluster).path("problem").isString()).isFalse();
     }
@@ -80,7 +91,8 @@ class LostGroupTest {
         IntStream.range(0, 3)
             .mapToObj(i -> "{id: r%d, address: '127.0.0.1:%d'}".formatted(i, port + i))
             .collect(Collectors.joining(", ", "\n  - members: [", "]\ntrace_groups:"));
-    Files.writeString(nodes.file(), Files.readString(nodes.file()).replaceFirst("\n+trace_groups:", group));
+    Files.writeString(
+        nodes.file(), Files.readString(nodes.file()).replaceFirst("\n+trace_groups:", group));
     nodes.lumen(0, "keys issue");
   }
 
@@ -88,7 +100,8 @@ class LostGroupTest {
     soon(
         () -> {
           JsonNode site = status(cluster).path("detail");
-          assertThat(List.of(site.path("viewers").asInt(), site.path("seated").asInt())).containsExactly(3, seated);
+          assertThat(List.of(site.path("viewers").asInt(), site.path("seated").asInt()))
+              .containsExactly(3, seated);
         });
   }
 

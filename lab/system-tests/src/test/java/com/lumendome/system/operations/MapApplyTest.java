@@ -136,7 +136,9 @@ class MapApplyTest {
 
     try (ServerSocket paused = new ServerSocket()) {
       paused.bind(layout.member("s1").address().resolve());
-      assertThat(InProcess.lumen(operators, 2, "map apply")).contains("seat them twice").endsWith("s1");
+      assertThat(InProcess.lumen(operators, 2, "map apply"))
+          .contains("seat them twice")
+          .endsWith("s1");
     }
 
     assertThat(InProcess.lumen(operators, 3, "map apply"))

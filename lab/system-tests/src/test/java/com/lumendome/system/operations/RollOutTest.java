@@ -1,8 +1,5 @@
 package com.lumendome.system.operations;
 
-import com.lumendome.keys.Keys;
-import com.lumendome.keys.Privilege;
-import com.lumendome.transport.peers.Membership;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,10 +12,13 @@ import com.lumendome.config.DataFolder;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.keys.Keys;
 import com.lumendome.keys.LocalCluster;
+import com.lumendome.keys.Privilege;
 import com.lumendome.node.Node;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.peers.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -116,12 +116,15 @@ class RollOutTest {
   @Test
   void statusNamesTheNodesThatNewKeysHaveNotReached(@TempDir Path machine) throws IOException {
     Path machinesFile = Files.copy(file, machine.resolve("cluster.yaml"));
-    Runnable copyKeys = () -> InProcess.lumen(file, 0, "keys export", "origin1", "--out", machine + "/keys");
+    Runnable copyKeys =
+        () -> InProcess.lumen(file, 0, "keys export", "origin1", "--out", machine + "/keys");
     copyKeys.run();
     List<Node> nodes = new ArrayList<>();
     try {
       for (Member member : cluster.members()) {
-        nodes.add(new Node(member.id().equals("origin1") ? machinesFile : file, member.id(), member.role()));
+        nodes.add(
+            new Node(
+                member.id().equals("origin1") ? machinesFile : file, member.id(), member.role()));
         nodes.getLast().start();
       }
       Membership origin = nodes.getFirst().membership();
@@ -131,13 +134,17 @@ class RollOutTest {
 
       InProcess.lumen(file, 0, "keys rotate-nodes");
       InProcess.lumen(file, 0, "keys rotate-operator", "--credential=tickets", "--keep-old");
-      awaitStatus(3, "or another than this keys folder: origin1.", "this keys folder lists: origin1.");
+      awaitStatus(
+          3, "or another than this keys folder: origin1.", "this keys folder lists: origin1.");
       copyKeys.run();
       awaitStatus(0, "9 of 9");
       String fresh = Files.readString(tokenFile).strip();
-      assertThat(List.of(old, fresh)).doesNotHaveDuplicates().allMatch(it -> nodes.getFirst().membership().privilegeOf(it).isPresent());
+      assertThat(List.of(old, fresh))
+          .doesNotHaveDuplicates()
+          .allMatch(it -> nodes.getFirst().membership().privilegeOf(it).isPresent());
 
-      assertThat(InProcess.lumen(file, 0, "keys retire-operator", "--credential=tickets")).contains("credentials: 1");
+      assertThat(InProcess.lumen(file, 0, "keys retire-operator", "--credential=tickets"))
+          .contains("credentials: 1");
       awaitStatus(3, "this keys folder lists: origin1.");
       copyKeys.run();
       awaitStatus(0, "9 of 9");
@@ -149,7 +156,10 @@ class RollOutTest {
   }
 
   private void awaitStatus(int exitStatus, String... words) {
-    await().atMost(Duration.ofSeconds(30)).untilAsserted(() -> assertThat(InProcess.lumen(file, exitStatus, "status")).contains(words));
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .untilAsserted(
+            () -> assertThat(InProcess.lumen(file, exitStatus, "status")).contains(words));
   }
 
   private void set(String key, String value) throws IOException {

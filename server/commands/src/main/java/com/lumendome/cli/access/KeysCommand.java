@@ -187,7 +187,9 @@ public final class KeysCommand {
               paramLabel = "WHICH",
               description = "One of ${COMPLETION-CANDIDATES}; default ${DEFAULT-VALUE}.")
           Privilege privilege,
-      @Option(names = "--keep-old", description = "Nodes take the old one too, until 'keys retire-operator'.")
+      @Option(
+              names = "--keep-old",
+              description = "Nodes take the old one too, until 'keys retire-operator'.")
           boolean keepsOld)
       throws IOException {
     ClusterFile cluster = read(clusterFile);
@@ -197,7 +199,9 @@ public final class KeysCommand {
     sayWhatIsLeft(cluster);
   }
 
-  @Command(name = "retire-operator", description = "Ends the credentials that 'rotate-operator --keep-old' has kept.")
+  @Command(
+      name = "retire-operator",
+      description = "Ends the credentials that 'rotate-operator --keep-old' has kept.")
   void retireOperator(
       @Mixin ClusterArgument clusterFile,
       @Option(
@@ -208,7 +212,9 @@ public final class KeysCommand {
           Privilege privilege)
       throws IOException {
     ClusterFile cluster = read(clusterFile);
-    spec.commandLine().getOut().println("Retired credentials: " + maker(cluster).retireTokens(privilege));
+    spec.commandLine()
+        .getOut()
+        .println("Retired credentials: " + maker(cluster).retireTokens(privilege));
     sayWhatIsLeft(cluster);
   }
 

@@ -20,14 +20,16 @@ final class KeysSurvey {
   /** Only the operator's keys folder can say which are the present ones. */
   static List<String> mismatches(ClusterFile cluster, MapSurvey survey) {
     Keys keys = new Keys(cluster.settings().keys());
-    if (Files.notExists(keys.tokenFile(Privilege.OPERATOR)) || Files.notExists(keys.folder().resolve(Privilege.OPERATOR.digestsFile()))) {
+    if (Files.notExists(keys.tokenFile(Privilege.OPERATOR))
+        || Files.notExists(keys.folder().resolve(Privilege.OPERATOR.digestsFile()))) {
       return List.of();
     }
     List<String> certificates = new ArrayList<>();
     List<String> credentials = new ArrayList<>();
     try {
       String accepted =
-          KeysInUse.nameOf(Stream.of(Privilege.values()).flatMap(it -> keys.tokenDigests(it).stream()).toList());
+          KeysInUse.nameOf(
+              Stream.of(Privilege.values()).flatMap(it -> keys.tokenDigests(it).stream()).toList());
       for (NodeStatus node : survey.statuses().toList()) {
         KeysInUse used = node.keys();
         if (used != null && !used.credentials().equals(accepted)) {
@@ -36,7 +38,8 @@ final class KeysSurvey {
         if (used != null
             && used.certificate() != null
             && Files.exists(keys.identityFile(node.id()))
-            && !KeysInUse.serialOf(keys.identity(node.id()).certificate()).equals(used.certificate())) {
+            && !KeysInUse.serialOf(keys.identity(node.id()).certificate())
+                .equals(used.certificate())) {
           certificates.add(node.id());
         }
       }
@@ -45,10 +48,16 @@ final class KeysSurvey {
     }
     List<String> lines = new ArrayList<>();
     if (!certificates.isEmpty()) {
-      lines.add("these nodes have an old certificate, or another than this keys folder: " + String.join(", ", certificates) + ADVICE);
+      lines.add(
+          "these nodes have an old certificate, or another than this keys folder: "
+              + String.join(", ", certificates)
+              + ADVICE);
     }
     if (!credentials.isEmpty()) {
-      lines.add("these nodes take other credentials than this keys folder lists: " + String.join(", ", credentials) + ADVICE);
+      lines.add(
+          "these nodes take other credentials than this keys folder lists: "
+              + String.join(", ", credentials)
+              + ADVICE);
     }
     return lines;
   }

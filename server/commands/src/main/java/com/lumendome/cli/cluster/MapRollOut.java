@@ -1,12 +1,12 @@
 package com.lumendome.cli.cluster;
 
-import com.lumendome.config.SiteSpec;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapChanges;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.MapInFile;
 import com.lumendome.config.Member;
+import com.lumendome.config.SiteSpec;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.keys.KeyMaker;
@@ -131,21 +131,27 @@ final class MapRollOut implements AutoCloseable {
     if (!firstFor().isEmpty()) {
       refuseIfAny(
           mayRun.stream().filter(id -> running().member(id).role().servesShows()).toList(),
-          (regroupsViewers() ? "viewers fall to other registrars, and a site that kept the old groups, or caught up from one of these silent nodes, could seat them twice"
-          : "a site's link is divided anew, and a machine that caught up from one of these silent nodes could overfill it") + "; name them with --stopped if they are not running");
+          (regroupsViewers()
+                  ? "viewers fall to other registrars, and a site that kept the old groups, or caught up from one of these silent nodes, could seat them twice"
+                  : "a site's link is divided anew, and a machine that caught up from one of these silent nodes could overfill it")
+              + "; name them with --stopped if they are not running");
     }
   }
 
   /** The machines that must give something up before the map may be confirmed. */
   private List<String> firstFor() {
     return regroupsViewers()
-        ? running().sites().stream().map(SiteSpec::id).filter(id -> next.find(id).isPresent()).toList()
+        ? running().sites().stream()
+            .map(SiteSpec::id)
+            .filter(id -> next.find(id).isPresent())
+            .toList()
         : ids(MapChanges::resharing);
   }
 
   private boolean regroupsViewers() {
     return Stream.of(committed.general(), committed.latest())
-        .anyMatch(edition -> edition.isWhole() && !edition.laterGroups().equals(next.laterGroups()));
+        .anyMatch(
+            edition -> edition.isWhole() && !edition.laterGroups().equals(next.laterGroups()));
   }
 
   /** Commits the map, waits until the nodes run on it, and returns what is left to do. */
@@ -196,8 +202,9 @@ final class MapRollOut implements AutoCloseable {
   }
 
   /**
-   * Shares may rise only once they have fallen everywhere, and new groups may seat viewers only once no site goes by the old ones. A machine that starts on an old disk may
-   * catch up from any origin or site, so each of those must have the map in its copy of the log.
+   * Shares may rise only once they have fallen everywhere, and new groups may seat viewers only
+   * once no site goes by the old ones. A machine that starts on an old disk may catch up from any
+   * origin or site, so each of those must have the map in its copy of the log.
    */
   private List<String> confirmDivision(List<String> stopped) throws InterruptedException {
     MapSurvey machines = awaitMap(running(), committed.firstFor()::contains);

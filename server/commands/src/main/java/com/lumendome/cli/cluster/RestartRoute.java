@@ -40,5 +40,4 @@ public final class RestartRoute {
               return Response.text("restarting");
             });
   }
-
 }

@@ -48,8 +48,14 @@ final class NodeRestart {
     Path output = Files.createTempFile("lumen-restart", ".txt");
     try {
       ProcessBuilder shell =
-          new ProcessBuilder("sh", "-c", command).redirectErrorStream(true).redirectOutput(output.toFile());
-      shell.environment().putAll(Map.of("NODE", node.id(), "HOST", node.address().host(), "ROLE", node.role().command()));
+          new ProcessBuilder("sh", "-c", command)
+              .redirectErrorStream(true)
+              .redirectOutput(output.toFile());
+      shell
+          .environment()
+          .putAll(
+              Map.of(
+                  "NODE", node.id(), "HOST", node.address().host(), "ROLE", node.role().command()));
       Process process = shell.start();
       process.getOutputStream().close();
       if (!process.waitFor(patience)) {
@@ -60,7 +66,9 @@ final class NodeRestart {
       if (process.exitValue() != 0) {
         String said = new String(Files.readAllBytes(output), UTF_8).strip();
         throw new IOException(
-            "its command exited with %d: %s".formatted(process.exitValue(), said.substring(Math.max(0, said.length() - LAST_CHARS))));
+            "its command exited with %d: %s"
+                .formatted(
+                    process.exitValue(), said.substring(Math.max(0, said.length() - LAST_CHARS))));
       }
     } finally {
       Files.delete(output);
@@ -68,7 +76,8 @@ final class NodeRestart {
   }
 
   /** The status of the new process, once it is ready or {@code mayStayUnready}. */
-  NodeStatus awaitReturn(Predicate<NodeStatus> mayStayUnready) throws IOException, InterruptedException {
+  NodeStatus awaitReturn(Predicate<NodeStatus> mayStayUnready)
+      throws IOException, InterruptedException {
     long deadlineNs = System.nanoTime() + patience.toNanos();
     String state = NOT_ENDED;
     for (boolean ended = false; System.nanoTime() - deadlineNs < 0; ) {

@@ -13,6 +13,7 @@ import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +28,17 @@ public final class RollOut implements AutoCloseable {
   private static final Duration SILENCE = Duration.ofSeconds(5);
   private static final Duration POLL_PERIOD = Duration.ofMillis(250);
 
+  /**
+   * What {@code --json} prints.
+   *
+   * @param ready the version of each node that has come back
+   * @param failed the cause for each node at which it has stopped
+   */
+  private record Result(
+      List<List<String>> waves, Map<String, String> ready, Map<String, String> failed) {}
+
+  private final Map<String, String> versions = new LinkedHashMap<>();
+  private final Map<String, String> failures = new LinkedHashMap<>();
   private final ClusterFile cluster;
   private final RollOutOptions options;
   private final Optional<String> version;
@@ -39,14 +51,14 @@ public final class RollOut implements AutoCloseable {
   private final Map<String, NodeRestart> returning = new ConcurrentHashMap<>();
 
   /** Each node must come back with {@code version}, if that is given. */
-  public RollOut(ClusterFile cluster, RollOutOptions options, Optional<String> version, Consumer<String> out) {
+  public RollOut(ClusterFile cluster, RollOutOptions options, Optional<String> version) {
     if (options.timeoutS < 1 || Objects.requireNonNullElse(options.atOnce, 1) < 1) {
       throw new BadInputException("--timeout-s and --at-once must be at least 1");
     }
     this.cluster = cluster;
     this.options = options;
     this.version = version;
-    this.out = out;
+    out = options.output.words()::println;
     plan = RollOutPlan.of(cluster);
     skipped = idsOf(options.skipped);
     client = new OperatorClient(cluster, SILENCE);
@@ -56,9 +68,8 @@ public final class RollOut implements AutoCloseable {
    * Takes all nodes, which must be ready, or else those that are named, as they are.
    *
    * @param isDone says of a node that it needs no restart
-   * @return the waves
    */
-  public List<List<String>> run(List<String> named, Predicate<NodeStatus> isDone)
+  public void run(List<String> named, Predicate<NodeStatus> isDone)
       throws IOException, InterruptedException {
     List<String> nodes = new ArrayList<>(named.isEmpty() ? plan.everyNode() : idsOf(named));
     nodes.removeAll(skipped);
@@ -71,17 +82,26 @@ public final class RollOut implements AutoCloseable {
         .forEach(it -> nodes.remove(it.node().id()));
     List<List<String>> waves =
         plan.waves(nodes, Objects.requireNonNullElseGet(options.atOnce, plan::usualEdgesAtOnce));
+    try {
+      play(waves, named.isEmpty());
+    } finally {
+      options.output.print(new Result(waves, versions, failures), "");
+    }
+  }
+
+  private void play(List<List<String>> waves, boolean careful)
+      throws IOException, InterruptedException {
     for (int i = 0; i < waves.size(); i++) {
-      out.accept("Wave %d of %d: %s".formatted(i + 1, waves.size(), String.join(", ", waves.get(i))));
+      out.accept(
+          "Wave %d of %d: %s".formatted(i + 1, waves.size(), String.join(", ", waves.get(i))));
       if (options.dryRun) {
         continue;
       }
-      if (named.isEmpty()) {
+      if (careful) {
         awaitStandIns(waves.get(i));
       }
       restart(waves.get(i), waves.stream().skip(i + 1).flatMap(List::stream).toList());
     }
-    return waves;
   }
 
   public boolean isDryRun() {
@@ -99,7 +119,8 @@ public final class RollOut implements AutoCloseable {
   }
 
   private void checkFleet(List<NodePoll.Answer<NodeStatus>> answers) throws IOException {
-    if (answers.stream().anyMatch(it -> it.value() != null && it.value().map().version() > cluster.mapVersion())) {
+    if (answers.stream()
+        .anyMatch(it -> it.value() != null && it.value().map().version() > cluster.mapVersion())) {
       throw new IOException(
           "nothing was restarted, since the cluster has a later map than it gave just now. Repeat this");
     }
@@ -124,7 +145,11 @@ public final class RollOut implements AutoCloseable {
       if (System.nanoTime() - deadlineNs > 0) {
         throw new IOException(
             "stopped before %s, since these would have to stand in for it, and are not ready: %s"
-                .formatted(exposed.get(), plan.standIns(exposed.get()).stream().filter(unwell::contains).collect(Collectors.joining(", "))));
+                .formatted(
+                    exposed.get(),
+                    plan.standIns(exposed.get()).stream()
+                        .filter(unwell::contains)
+                        .collect(Collectors.joining(", "))));
       }
       Thread.sleep(POLL_PERIOD);
     }
@@ -143,27 +168,36 @@ public final class RollOut implements AutoCloseable {
   private void restart(List<String> wave, List<String> later) throws IOException {
     List<String> awaited = new ArrayList<>(returning.keySet());
     awaited.addAll(wave);
-    List<String> failures = new ArrayList<>();
     for (NodePoll.Answer<NodeStatus> answer :
         NodePoll.ask(members(awaited), id -> bringBack(id, later))) {
       String id = answer.node().id();
       NodeStatus status = answer.value();
       if (status == null) {
-        failures.add(id + ": " + answer.failure());
+        failures.put(id, String.valueOf(answer.failure()));
       } else if (!version.orElse(status.version()).equals(status.version())) {
-        failures.add("%s: it came back with version %s, not %s".formatted(id, status.version(), version.orElseThrow()));
+        failures.put(
+            id,
+            "it came back with version %s, not %s"
+                .formatted(status.version(), version.orElseThrow()));
       } else if (status.problem() == null) {
         returning.remove(id);
+        versions.put(id, status.version());
         out.accept(id + " is ready, with version " + status.version() + ".");
       }
     }
     if (!failures.isEmpty()) {
       throw new IOException(
-          "stopped at %s. The %d nodes of later waves were left alone".formatted(String.join("; ", failures), later.size()));
+          "stopped at %s. The %d nodes of later waves were left alone"
+              .formatted(
+                  failures.entrySet().stream()
+                      .map(it -> it.getKey() + ": " + it.getValue())
+                      .collect(Collectors.joining("; ")),
+                  later.size()));
     }
   }
 
-  private NodeStatus bringBack(String id, List<String> later) throws IOException, InterruptedException {
+  private NodeStatus bringBack(String id, List<String> later)
+      throws IOException, InterruptedException {
     NodeRestart restart = returning.get(id);
     if (restart == null) {
       restart = new NodeRestart(client, cluster.member(id), patience());
@@ -181,7 +215,10 @@ public final class RollOut implements AutoCloseable {
   private boolean waitsFor(List<String> later, NodeStatus now) {
     List<String> first = cluster.registrarIds().getFirst();
     if (first.contains(now.id())) {
-      return later.stream().filter(first::contains).limit(1).anyMatch(next -> ControlClient.lacksLog(client, next));
+      return later.stream()
+          .filter(first::contains)
+          .limit(1)
+          .anyMatch(next -> ControlClient.lacksLog(client, next));
     }
     String problem = String.valueOf(now.problem());
     return later.stream().anyMatch(id -> problem.startsWith(id + TraceStore.OTHER_GROUP));
@@ -200,7 +237,11 @@ public final class RollOut implements AutoCloseable {
   }
 
   private List<String> idsOf(List<String> names) {
-    return names.stream().flatMap(name -> cluster.membersCalled(name).stream()).map(Member::id).distinct().toList();
+    return names.stream()
+        .flatMap(name -> cluster.membersCalled(name).stream())
+        .map(Member::id)
+        .distinct()
+        .toList();
   }
 
   private List<Member> members(List<String> ids) {

@@ -1,8 +1,10 @@
 package com.lumendome.cli.rollout;
 
+import com.lumendome.cli.common.JsonOption;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** What {@code restart} and {@code upgrade nodes} both take. */
@@ -20,7 +22,11 @@ public final class RollOutOptions {
       description = "The most edges in one wave; by default a fifth of all.")
   @Nullable Integer atOnce;
 
-  @Option(names = "--skip", paramLabel = "ID", split = ",", description = "Nodes or sites to leave alone, such as those that are down.")
+  @Option(
+      names = "--skip",
+      paramLabel = "ID",
+      split = ",",
+      description = "Nodes or sites to leave alone, such as those that are down.")
   List<String> skipped = new ArrayList<>();
 
   @Option(
@@ -31,4 +37,6 @@ public final class RollOutOptions {
 
   @Option(names = "--dry-run", description = "Print the waves, and restart nothing.")
   boolean dryRun;
+
+  @Mixin public JsonOption output;
 }

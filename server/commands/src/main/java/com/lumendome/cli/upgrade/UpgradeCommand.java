@@ -1,19 +1,19 @@
 package com.lumendome.cli.upgrade;
 
-import com.lumendome.cli.rollout.RollOut;
-import com.lumendome.cli.rollout.RollOutOptions;
-import java.util.List;
-import java.util.Optional;
-import com.lumendome.media.BadInputException;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.rollout.RollOut;
+import com.lumendome.cli.rollout.RollOutOptions;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -31,23 +31,25 @@ public final class UpgradeCommand {
 
   @Command(
       name = "nodes",
-      description = "Restarts, in waves, every node that runs another release than this. It is safe to repeat.")
+      description =
+          "Restarts, in waves, every node that runs another release than this. It is safe to repeat.")
   static final class Nodes implements Callable<Integer> {
     @Mixin private ClusterArgument clusterFile;
     @Mixin private RollOutOptions options;
 
-    @Option(names = "--finish", description = "Then do as 'upgrade finish', from which there is no way back.")
+    @Option(
+        names = "--finish",
+        description = "Then do as 'upgrade finish', from which there is no way back.")
     private boolean finishes;
-
-    @Spec private CommandSpec spec;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
       ClusterFile cluster = clusterFile.read();
-      PrintWriter out = spec.commandLine().getOut();
-      try (RollOut rollOut = new RollOut(cluster, options, Optional.of(Node.VERSION), out::println)) {
+      PrintWriter out = options.output.words();
+      try (RollOut rollOut = new RollOut(cluster, options, Optional.of(Node.VERSION))) {
         if (finishes && !rollOut.skipped().isEmpty()) {
-          throw new BadInputException("--finish needs every node. Leave it out, and then run 'lumen upgrade finish --stopped ID'");
+          throw new BadInputException(
+              "--finish needs every node. Leave it out, and then run 'lumen upgrade finish --stopped ID'");
         }
         rollOut.run(List.of(), node -> Node.VERSION.equals(node.version()));
         if (rollOut.isDryRun()) {
@@ -55,7 +57,9 @@ public final class UpgradeCommand {
         } else if (finishes) {
           finish(cluster, Set.of(), false, out);
         } else {
-          out.printf("Every node%s runs %s. Next: lumen upgrade finish%n", rollOut.skipped().isEmpty() ? "" : " but the skipped", Node.VERSION);
+          out.printf(
+              "Every node%s runs %s. Next: lumen upgrade finish%n",
+              rollOut.skipped().isEmpty() ? "" : " but the skipped", Node.VERSION);
         }
       }
       return ExitStatus.OK;
@@ -90,17 +94,19 @@ public final class UpgradeCommand {
     }
   }
 
-  private static void finish(ClusterFile cluster, Set<String> stopped, boolean dryRun, PrintWriter out) throws IOException {
-      try (OperatorClient nodes = new OperatorClient(cluster, UpgradeRun.SILENCE);
-          ControlClient log = new ControlClient(cluster)) {
-        UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, out::println);
-        if (dryRun) {
-          upgrade.dryRun();
-          out.println("The upgrade can be finished. Nothing was changed.");
-        } else {
-          upgrade.finish();
-          out.println("The upgrade to " + Node.VERSION + " is finished.");
-        }
+  private static void finish(
+      ClusterFile cluster, Set<String> stopped, boolean dryRun, PrintWriter out)
+      throws IOException {
+    try (OperatorClient nodes = new OperatorClient(cluster, UpgradeRun.SILENCE);
+        ControlClient log = new ControlClient(cluster)) {
+      UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, out::println);
+      if (dryRun) {
+        upgrade.dryRun();
+        out.println("The upgrade can be finished. Nothing was changed.");
+      } else {
+        upgrade.finish();
+        out.println("The upgrade to " + Node.VERSION + " is finished.");
       }
+    }
   }
 }

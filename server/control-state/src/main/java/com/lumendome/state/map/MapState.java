@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's map, as a part of the control state. A map that changes how machines share a link,
- * or the groups of registrars, goes first to the machines that it concerns. The other nodes get it once those have confirmed it, and so
- * trust no new machine before the old ones have made room for it.
+ * or the groups of registrars, goes first to the machines that it concerns. The other nodes get it
+ * once those have confirmed it, and so trust no new machine before the old ones have made room for
+ * it.
  */
 public final class MapState implements ControlPart {
   public static final PartKind<MapState> KIND = new PartKind<>("map", _ -> new MapState());

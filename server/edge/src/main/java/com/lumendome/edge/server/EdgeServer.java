@@ -1,6 +1,5 @@
 package com.lumendome.edge.server;
 
-import com.lumendome.seats.Voucher;
 import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
@@ -42,6 +41,7 @@ import com.lumendome.keys.FirstRegistrars;
 import com.lumendome.node.Node;
 import com.lumendome.node.NodeLauncher;
 import com.lumendome.node.door.FrontDoor;
+import com.lumendome.seats.Voucher;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.tickets.NodeAccess;

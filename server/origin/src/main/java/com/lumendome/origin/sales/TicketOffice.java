@@ -1,7 +1,5 @@
 package com.lumendome.origin.sales;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
@@ -35,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -152,7 +152,10 @@ public final class TicketOffice {
     this.access = access;
     this.door = door;
     threads = node.own(new SigningThreads());
-    reads = new SharedReads(access.log()::read, CompletableFuture.delayedExecutor(READ_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run));
+    reads =
+        new SharedReads(
+            access.log()::read,
+            CompletableFuture.delayedExecutor(READ_PAUSE_MS, TimeUnit.MILLISECONDS, Runnable::run));
     issued = node.metrics().counter("lumen.tickets.issued");
     signing = readKeys(SigningSchedule.atStart(node.keys(), Instant.now(), MachineLoop.nowUs()));
   }

@@ -1,6 +1,5 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.seats.Voucher;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
@@ -52,6 +51,7 @@ import com.lumendome.routing.SiteLoad;
 import com.lumendome.seats.ClaimExchange;
 import com.lumendome.seats.Forwarded;
 import com.lumendome.seats.SeatKeeper;
+import com.lumendome.seats.Voucher;
 import com.lumendome.traces.TraceRelay;
 import com.lumendome.traces.UploadFence;
 import java.util.List;

@@ -109,10 +109,12 @@ public final class KeptMaps {
   }
 
   private static byte[] row(MapWindow window) {
-    return Layout.join(rows(window.show()), ByteBuffer.allocate(5).put(WINDOW).putInt(window.number()).array());
+    return Layout.join(
+        rows(window.show()), ByteBuffer.allocate(5).put(WINDOW).putInt(window.number()).array());
   }
 
   private static byte[] row(Digest show, Ban ban) {
-    return Layout.join(rows(show), ByteBuffer.allocate(9).put(VIEWER).putLong(ban.viewer().word0()).array());
+    return Layout.join(
+        rows(show), ByteBuffer.allocate(9).put(VIEWER).putLong(ban.viewer().word0()).array());
   }
 }

@@ -1,8 +1,5 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.traces.wire.BanNote;
-import com.lumendome.traces.wire.ExpiryVote;
-import com.lumendome.traces.wire.MapWindow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -12,9 +9,12 @@ import com.lumendome.traces.Deletes;
 import com.lumendome.traces.LeftOutOfMaps;
 import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.disk.Storage.Change;
+import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.ExpiryVote;
+import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.ShowDelete;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

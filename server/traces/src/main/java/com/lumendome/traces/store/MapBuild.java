@@ -1,6 +1,5 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.toList;
@@ -11,6 +10,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import java.util.ArrayList;

@@ -1,12 +1,12 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.traces.disk.Storage;
-import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.Freshness;
 import com.lumendome.traces.StoreChooser;
+import com.lumendome.traces.disk.KeptMaps.WindowMaps;
 import com.lumendome.traces.disk.Ledger;
+import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.TraceCodec;
@@ -42,7 +42,9 @@ final class MapServer {
   /** Past this a query is dropped, and its site asks again. */
   private static final int MAX_JOBS = 2_048;
 
-  /** Past this no window that has maps is built again, so those never crowd out one that has none. */
+  /**
+   * Past this no window that has maps is built again, so those never crowd out one that has none.
+   */
   private static final int MAX_JOBS_TO_RENEW = 256;
 
   /**
@@ -162,13 +164,16 @@ final class MapServer {
   }
 
   /**
-   * Of those without maps, the one that most sites wait for, so that a showing does not queue behind
-   * lone viewers.
+   * Of those without maps, the one that most sites wait for, so that a showing does not queue
+   * behind lone viewers.
    */
   private MapWindow mostWanted() {
     return jobs.entrySet().stream()
         .filter(job -> !running.contains(job.getKey()))
-        .max(Map.Entry.comparingByValue(Comparator.comparing((Job job) -> !job.hasMaps).thenComparingInt(job -> job.queryBySite.size())))
+        .max(
+            Map.Entry.comparingByValue(
+                Comparator.comparing((Job job) -> !job.hasMaps)
+                    .thenComparingInt(job -> job.queryBySite.size())))
         .orElseThrow()
         .getKey();
   }
@@ -179,7 +184,10 @@ final class MapServer {
     job.generation = generation(window);
     job.sample.addAll(ledger.index().sample(window, share(), Integer.MAX_VALUE));
     // What other groups find is not known yet, and the search itself costs about one viewer.
-    allowance -= hasOtherGroups() ? share() : 1 + (int) job.sample.stream().map(Entry::viewer).distinct().count();
+    allowance -=
+        hasOtherGroups()
+            ? share()
+            : 1 + (int) job.sample.stream().map(Entry::viewer).distinct().count();
     otherGroups.forEach(group -> job.asked.put(group, ""));
   }
 
@@ -228,7 +236,8 @@ final class MapServer {
     }
     WindowMaps built = build.window();
     WindowMaps kept = ledger.keptMaps().of(window);
-    boolean changed = kept == null || kept.version() != built.version() || kept.settled() != built.settled();
+    boolean changed =
+        kept == null || kept.version() != built.version() || kept.settled() != built.settled();
     if (!built.settled()) {
       leastRecentFirst.computeIfAbsent(window, _ -> new Freshness()).checked(changed, nowUs);
     }

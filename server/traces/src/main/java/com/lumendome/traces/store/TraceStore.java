@@ -88,7 +88,9 @@ public final class TraceStore implements PeerMachine {
   private Set<String> stores = Set.of();
   private boolean sealed;
 
-  /** Before an upgrade ends, the disk may have been with release 0.6.1, whose deletes pass them by. */
+  /**
+   * Before an upgrade ends, the disk may have been with release 0.6.1, whose deletes pass them by.
+   */
   private boolean doubtsKeptMaps;
 
   private ClockReading clock = ClockReading.NONE;

@@ -1,17 +1,10 @@
 package com.lumendome.traces.store;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
-import com.lumendome.media.Digest;
-import com.lumendome.traces.wire.ShowDelete;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.media.CrowdMap;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Trace;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.traces.Chunks;
@@ -20,16 +13,23 @@ import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.disk.Position;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.MapWindow;
+import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CrowdMapsTest {
   private Group group = new Group();
@@ -230,7 +230,9 @@ class CrowdMapsTest {
     watchWholeWindow("v", 40, 90);
     byte[] first = mapAfter(1, 2);
     AtomicInteger samples = new AtomicInteger();
-    group.lose = (_, message) -> TraceCodec.decode(message) instanceof SampleQuery && samples.incrementAndGet() < 0;
+    group.lose =
+        (_, message) ->
+            TraceCodec.decode(message) instanceof SampleQuery && samples.incrementAndGet() < 0;
 
     group.regroup(Group.TWO);
     group.run(3);
@@ -316,7 +318,9 @@ class CrowdMapsTest {
 
   private List<String> disksWithMaps() {
     byte[] rows = {'a'};
-    return group.disks.keySet().stream().filter(store -> group.disks.get(store).firstKey(rows, rows) != null).toList();
+    return group.disks.keySet().stream()
+        .filter(store -> group.disks.get(store).firstKey(rows, rows) != null)
+        .toList();
   }
 
   private void watchWholeWindow(String prefix, int viewers, double yawDeg) {

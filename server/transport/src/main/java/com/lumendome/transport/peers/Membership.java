@@ -1,6 +1,5 @@
 package com.lumendome.transport.peers;
 
-import com.lumendome.keys.KeysInUse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.config.ClusterFile;
@@ -8,6 +7,7 @@ import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.config.RunningCluster;
 import com.lumendome.keys.CertificateEnd;
+import com.lumendome.keys.KeysInUse;
 import com.lumendome.keys.NodeTls;
 import com.lumendome.keys.Privilege;
 import com.lumendome.keys.Tls;
@@ -86,7 +86,8 @@ public final class Membership {
   }
 
   public KeysInUse keysInUse() {
-    return new KeysInUse(nodeTls.map(NodeTls::serial).orElse(null), KeysInUse.nameOf(privileges.keySet()));
+    return new KeysInUse(
+        nodeTls.map(NodeTls::serial).orElse(null), KeysInUse.nameOf(privileges.keySet()));
   }
 
   /** Compares digests, so the time that it takes says nothing about the token. */

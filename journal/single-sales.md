@@ -1,0 +1,21 @@
+# Single sales
+
+**Problem.** A storefront sells one ticket an order, by title. With 1,000 shows, release 0.6.1 sold about 800 a second, since each order listed the folder. [Sale by commit](sale-by-commit.md) ended that. The next target has 17,000 joins a second, and asks 8,000 of an origin with four cores.
+
+`lumen bench rush --tickets 1 --shows 1000 --orders 60000 --at-once 64 --rounds 4` has 240 sites and TLS, and checks every ticket. These are last rounds, with the origin on four cores. The buyers, the sites and the registrars shared six more.
+
+| Build | Tickets a second | Origin's CPU for each, us | Three registrars', us |
+|---|---|---|---|
+| Before | 6,897 | 450 | 271 |
+| With both changes below | 6,756 | 301 | 140 |
+
+**A wrong guess** was that those rates were the origin's. It used three cores before and two after: the benchmark's own HTTP client had filled the others.
+
+Before, a third of the origin's CPU went to signing threads, two thirds of that for routing; a third to the requests' virtual threads; and the rest to sockets and the log.
+
+- **Reads are shared.** Every sale reads the log first, and reads were gathered for 1 ms, so a rush made a thousand a second. A read is now followed by a pause of 4 ms, and a lone sale does not wait at all. A sale still takes only a read that began after it, so it sees every confirmed revocation. A lease would save the reads altogether, but `revoke` would then have to wait for every origin's.
+- **A single ticket is signed in place.** It went through a second virtual thread to a signing thread and back. Larger orders still do, since they must yield to health checks.
+
+The two were not timed apart. The registrars' column is the first's alone.
+
+**Not done.** Routing weighs every site within 60 ms, at about 90 us a ticket. An answer leaves in three writes from another thread.
