@@ -141,7 +141,7 @@ final class ScatteredMaps implements Callable<Integer> {
       int window = segment / MapWindow.SEGMENTS;
       byte[] map = relay.crowdMap(TraceLoad.show(viewer.show), segment, nowUs);
       if (map != null && window > viewer.mappedWindow) {
-        CrowdMap.decode(segment, map).orElseThrow();
+        var _ = CrowdMap.decode(segment, map).orElseThrow();
         if (viewer.mappedWindow < 0) {
           firstMs.recordValue(playedMs);
         } else {

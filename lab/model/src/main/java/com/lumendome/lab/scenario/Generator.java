@@ -348,7 +348,7 @@ final class Generator {
         show.id(),
         joinUs,
         show.startUs(joinUs, startUs) % (show.seconds() * SEGMENT_US),
-        durationUs - joinUs,
+        Math.min(durationUs - joinUs, Math.round(recipe.watchS() * 1e6)),
         linkMbps.draw(random),
         Math.round(recipe.rttMs().draw(random) * 1_000),
         sitting.trace(),

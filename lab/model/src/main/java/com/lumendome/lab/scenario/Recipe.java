@@ -41,6 +41,7 @@ record Recipe(
     @Nullable Film video,
     Timing timing,
     double joinOverS,
+    double watchS,
     Optional<Range> siteLinkMbps,
     List<Double> largestLinksMbps,
     double siteSkew,
@@ -107,6 +108,7 @@ record Recipe(
         "tiles",
         "timing",
         "join_over_s",
+        "watch_s",
         "site_link_mbps",
         "largest_links_mbps",
         "site_skew",
@@ -176,6 +178,7 @@ record Recipe(
             .find("join_over_s")
             .map(s -> s.number(0, durationS))
             .orElse(Math.min(2, durationS / 4)),
+        block.find("watch_s").map(s -> s.number(1, Manifest.MAX_SEGMENTS)).orElse(durationS),
         block.find("site_link_mbps").map(range -> Range.read(range, 1, 1_000_000)),
         largestLinksMbps(block, sites),
         block.find("site_skew").map(skew -> skew.number(0, 4)).orElse(USUAL_SITE_SKEW),

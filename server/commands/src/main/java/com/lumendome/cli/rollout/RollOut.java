@@ -159,7 +159,7 @@ public final class RollOut implements AutoCloseable {
   private boolean canSpare(String id, List<String> unwell) {
     List<String> others = plan.standIns(id);
     Role role = cluster.member(id).role();
-    return role == Role.REGISTRAR || role == Role.TRACES
+    return (role == Role.REGISTRAR || role == Role.TRACES)
         ? others.stream().noneMatch(unwell::contains)
         : others.isEmpty() || !unwell.containsAll(others);
   }
