@@ -3,6 +3,7 @@ package com.lumendome.config;
 import static com.lumendome.config.ClusterFile.GROUP_SIZE;
 
 import com.lumendome.host.files.AtomicFiles;
+import com.lumendome.media.BadInputException;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -139,6 +140,7 @@ final class ClusterReader {
         "crowd_map_viewers",
         "steering",
         "address_ranges",
+        "plain_url",
         "map_version",
         "origins",
         "registrar_groups",
@@ -168,7 +170,15 @@ final class ClusterReader {
         StoreSpec.read(root),
         root.find("keep_traces_days")
             .map(v -> Duration.ofMillis(Math.round(v.number(0.0001, 36_500) * Settings.DAY_MS))),
-        root.find("address_ranges").map(YamlValue::typedPath));
+        root.find("address_ranges").map(YamlValue::typedPath),
+        root.find("plain_url").map(url -> url.as(ClusterReader::baseUrl)));
+  }
+
+  private static String baseUrl(String text) {
+    if (!text.matches("https?://[^/?#\\s]+[^?#\\s]*")) {
+      throw new BadInputException("it must be an address such as https://cdn.example.com");
+    }
+    return text.replaceFirst("/+$", "");
   }
 
   private ClusterFile cluster(YamlValue root) {

@@ -101,6 +101,7 @@ final class ClusterWriter {
         .keepTraces()
         .ifPresent(keep -> root.put("keep_traces_days", keep.toMillis() / Settings.DAY_MS));
     settings.addressRanges().ifPresent(file -> root.put("address_ranges", path(file)));
+    settings.plainUrl().ifPresent(url -> root.put("plain_url", url));
     if (cluster.mapVersion() > 0) {
       root.put("map_version", cluster.mapVersion());
     }

@@ -79,7 +79,8 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
                   ? keep("s3", file -> file.settings().store().s3())
                   : edited.settings().store().s3()),
           edited.settings().keepTraces(),
-          edited.settings().addressRanges());
+          edited.settings().addressRanges(),
+          edited.settings().plainUrl());
     }
 
     private boolean hasPartInSeats() {

@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param leaseMs the length of a seat
  * @param keepTraces for how long, if not for ever
  * @param addressRanges the file that says where viewers' addresses are
+ * @param plainUrl where viewers reach the origins for plain renditions, if that is through a CDN
  * @param crowdMapViewers crowd maps use only the viewers whose names start with this; a scored run
  *     freezes its maps that way
  */
@@ -27,7 +28,8 @@ public record Settings(
     SteeringMode steering,
     StoreSpec store,
     Optional<Duration> keepTraces,
-    Optional<Path> addressRanges) {
+    Optional<Path> addressRanges,
+    Optional<String> plainUrl) {
   public static final double MIN_BYTE_SCALE = 1e-6;
 
   /** Shorter leases would lapse between renewals on an ordinary wide-area round trip. */
@@ -62,6 +64,7 @@ public record Settings(
         steering,
         StoreSpec.NONE,
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -92,7 +95,8 @@ public record Settings(
         steering,
         store,
         keepTraces,
-        addressRanges);
+        addressRanges,
+        plainUrl);
   }
 
   public Settings withSecurity(Security other) {
@@ -108,7 +112,8 @@ public record Settings(
         steering,
         store,
         keepTraces,
-        addressRanges);
+        addressRanges,
+        plainUrl);
   }
 
   public boolean tls() {

@@ -8,6 +8,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.node.Node;
 import com.lumendome.node.door.FrontDoor;
 import com.lumendome.origin.about.AboutOffice;
+import com.lumendome.origin.plain.PlainOffice;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.origin.publishing.Unpublisher;
 import com.lumendome.origin.sales.ShowingOffice;
@@ -169,6 +170,7 @@ public final class OriginServer {
     new ShowingOffice(node.id(), access, shows::find).addTo(node.routes());
     TicketOffice.install(node, access, door, shows);
     new AboutOffice(node, access, shows, server.threads).install();
+    new PlainOffice(access, shows, server.threads, server.link).addTo(node.routes());
     BundleRoute.addTo(node.routes());
     String show = SHOWS_PATH + "/{show}";
     node.routes()

@@ -20,6 +20,15 @@ public final class FilmFrames {
     width = ladder.widths().get(Grid.TOP_LEVEL);
   }
 
+  SourceVideo video() {
+    return video;
+  }
+
+  /** Of one eye's sphere. */
+  int width() {
+    return width;
+  }
+
   /** A run in that folder, with the film as its first input. */
   public Ffmpeg.Command open(Path work) throws IOException {
     video.picture().writeTables(work);

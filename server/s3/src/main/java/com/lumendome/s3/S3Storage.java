@@ -196,6 +196,7 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   /** Within the store, so that no byte travels. */
+  @Override
   public void copy(String from, String to) throws IOException {
     find(
         from,

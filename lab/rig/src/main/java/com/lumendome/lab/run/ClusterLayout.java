@@ -134,7 +134,8 @@ record ClusterLayout(RunPlan plan, Scenario scenario, RunFolder folder) {
         scenario.steering(),
         Buckets.settings(scenario, places),
         Optional.empty(),
-        scenario.backend().routed() ? Optional.of(folder.addressRanges()) : Optional.empty());
+        scenario.backend().routed() ? Optional.of(folder.addressRanges()) : Optional.empty(),
+        Optional.empty());
   }
 
   /** Each origin has a folder of its own, so that one can lose its disk. */

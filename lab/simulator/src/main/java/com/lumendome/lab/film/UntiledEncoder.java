@@ -1,6 +1,7 @@
 package com.lumendome.lab.film;
 
 import com.lumendome.media.VideoCodec;
+import com.lumendome.packager.encode.UntiledCoding;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import java.util.function.Consumer;
  * and long GOPs. Each encoding is cached. See journal/untiled-rival.md for its settings.
  */
 public final class UntiledEncoder {
-  private static final int GOP_SECONDS = 4;
+
   private static final String STREAM = "stream";
 
   /** Only these rate factors are tried, so that other links and heads find them in the cache. */
@@ -40,14 +41,13 @@ public final class UntiledEncoder {
       int width, double crf, double bytesPerSecond, CellScores scores, Path file) {}
 
   /**
-   * @param options the count of threads is fixed, since it changes the bytes
    * @param crfsToHalve how many rate factors about halve the size
    */
-  private record Codec(String options, int usualCrf, int maxCrf, int crfsToHalve) {
+  private record Codec(int usualCrf, int maxCrf, int crfsToHalve) {
     static Codec of(VideoCodec codec) {
       return switch (codec) {
-        case H264 -> new Codec("-c:v libx264 -preset slow -tune psnr -threads 8", 28, 50, 6);
-        case AV1 -> new Codec("-c:v libsvtav1 -preset 6 -svtav1-params lp=8", 40, 62, 14);
+        case H264 -> new Codec(28, 50, 6);
+        case AV1 -> new Codec(40, 62, 14);
       };
     }
   }
@@ -132,16 +132,11 @@ public final class UntiledEncoder {
   }
 
   private String options(int width, int atCrf) {
-    return ("-filter_complex %s,scale=%s:%s:flags=lanczos+accurate_rnd+bitexact[small] -map [small]"
-            + " %s -crf %s -g %s -r %s -f %s %s")
+    return "-filter_complex %s,%s[small] -map [small] %s -f %s %s"
         .formatted(
             master.frames().filters(master.seconds()),
-            width,
-            width / 2,
-            codec.options,
-            atCrf,
-            GOP_SECONDS * master.format().frameRate(),
-            master.format().frameRate(),
+            UntiledCoding.scale(width),
+            UntiledCoding.options(master.format().codec(), atCrf, master.format().frameRate()),
             master.bareFormat(),
             STREAM);
   }

@@ -12,6 +12,8 @@ import com.lumendome.keys.Keys;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.lab.run.os.LocalNginx;
 import com.lumendome.media.Pose;
+import com.lumendome.origin.plain.PlainFolder;
+import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.player.headset.HeadsetPlayer;
 import com.lumendome.player.headset.Viewing;
 import com.lumendome.s3.Minio;
@@ -19,6 +21,7 @@ import com.lumendome.s3.S3Storage;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.Launched;
 import com.lumendome.system.cluster.LiveCluster;
+import com.lumendome.system.video.FfmpegDecoder;
 import com.lumendome.system.video.VideoCommandsIT;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
@@ -113,11 +116,24 @@ class ObjectStoreIT {
   @Test
   void aVideoIsUploadedLikeAnyShow() throws Exception {
     Path film = VideoCommandsIT.film(folder);
-    String id = id(lumen(0, "publish", "film", "--video", film.toString()));
+    String id = id(lumen(0, "publish", "film", "--video", film.toString(), "--plain"));
     assertThat(lumen(0, "shows")).containsPattern("film +1 .* origin1,origin2");
     assertThat(minio.storage.read(id + "/manifest"))
         .asString()
         .contains("film\0video3 h264 5 none");
+
+    new FfmpegDecoder(folder).run("-f lavfi -i sine=d=1 -f wav");
+    String mixed =
+        id(lumen(0, "publish", "mixed", "--from=film", "--new-sound=" + folder.resolve("decoded")));
+    String renamed = id(lumen(0, "publish", "renamed", "--from=film"));
+
+    assertThat(
+            new StoredCopy(minio.storage, mixed).requireIntact(_ -> {}).manifest().video().sound())
+        .isTrue();
+    assertThat(new StoredCopy(minio.storage, renamed).requireIntact(_ -> {}).manifest().title())
+        .isEqualTo("renamed");
+    assertThat(new PlainFolder(new StoredCopy(minio.storage, renamed)).hasEveryFile()).isTrue();
+    assertThat(lumen(0, "about", "renamed")).contains("every 4 s", "plain rendition: yes");
   }
 
   @Test

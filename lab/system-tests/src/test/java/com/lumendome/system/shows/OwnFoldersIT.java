@@ -7,11 +7,13 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
+import com.lumendome.origin.about.AboutOffice;
 import com.lumendome.origin.storage.UnfinishedShow;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.LogMajority;
 import com.lumendome.system.cluster.Origins;
 import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -57,6 +59,33 @@ class OwnFoldersIT {
     operator.close();
     nodes.forEach(Node::close);
     log.close();
+  }
+
+  @Test
+  void anOriginThatMissedAnEditOfCaptionsFetchesTheFile() throws IOException {
+    publish("origin1", 1);
+    publish("origin2", 1);
+    Path words =
+        Files.writeString(folder.resolve("a.srt"), "1\n00:00:00,000 --> 00:00:01,000\nLa\n");
+    nodes.removeLast().close();
+
+    assertThat(lumen("office", 0, "about", "encore", "--captions=en=" + words)).contains("origin2");
+    nodes.add(Origins.start(file("origin2"), "origin2"));
+
+    Origins.awaitCatalogue(nodes.getLast());
+    String path =
+        operator
+            .get("origin2", "/v1/shows/encore/about", AboutOffice.Described.class)
+            .captions()
+            .get("en");
+    await()
+        .atMost(WAIT)
+        .ignoreException(HttpError.class)
+        .untilAsserted(
+            () ->
+                assertThat(operator.call("origin2", "GET", path, new byte[0]))
+                    .asString()
+                    .endsWith("La\n"));
   }
 
   @Test

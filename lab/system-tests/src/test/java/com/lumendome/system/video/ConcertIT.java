@@ -8,6 +8,7 @@ import com.lumendome.keys.Keys;
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.Chunks;
 import com.lumendome.media.Digest;
+import com.lumendome.node.about.PlainAccess;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.correct.OggOpus;
 import com.lumendome.player.PlaybackState;
@@ -26,14 +27,17 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,7 +83,7 @@ class ConcertIT {
             + " -attach cover.png -metadata:s:t mimetype=image/png -metadata:s:s language=nor"
             + " -c:v libx264 -qp 0 -preset ultrafast -c:a pcm_s16le -f matroska");
     // Before the cluster runs, so that an origin has to find the notes.
-    oslo = publish("oslo", "--video=" + folder.resolve("film.mkv"));
+    oslo = publish("oslo", "--video=" + folder.resolve("film.mkv"), "--plain");
     club.start("registrar1", "registrar2", "registrar3", "origin1", "s1");
     soon(() -> assertThat(club.lumen(0, "about", "oslo")).contains("Intro"));
   }
@@ -160,6 +164,71 @@ class ConcertIT {
         .contains("0:00:04-0:00:12 Café <3")
         .doesNotContain("Uncleared");
     assertPlaysToItsEnd("cut");
+  }
+
+  @Test
+  void thePlainRenditionPlaysWithinItsTicket() throws Exception {
+    publish("tromso", "--from=oslo");
+    URI whole = URI.create(club.lumen(0, "ticket", "tromso", "eve", "--plain"));
+    URI part =
+        URI.create(club.lumen(0, "ticket", "oslo", "fay", "--plain", "--from-s=3", "--until-s=13"));
+
+    assertThat(
+            ffmpeg.run(
+                "-xerror -i " + whole + " -map 0:v:2 -vf scale=2:2 -pix_fmt gray -f rawvideo"))
+        .hasSize(4 * FRAME_RATE * SECONDS);
+    ShortBuffer sound =
+        ByteBuffer.wrap(
+                ffmpeg.run("-xerror -i " + part + " -map 0:a:0 -af pan=mono|c0=c0 -f s16be"))
+            .asShortBuffer();
+    assertThat(sound.limit() / 48_000.0).isCloseTo(8, Offset.offset(0.5));
+    assertThat(worstJolt(sound)).isLessThan(CLICK);
+
+    URI rung = part.resolve(new String(fetch(part).body(), UTF_8).lines().toList().getLast());
+    assertThat(IntStream.range(0, 4).mapToObj(it -> statusOf(rung.resolve("384-" + it + ".m4s"))))
+        .containsExactly(403, 302, 302, 403);
+    URI signed =
+        rung.resolve(
+            fetch(rung.resolve("384-1.m4s")).headers().firstValue("location").orElseThrow());
+    assertThat(fetch(signed).headers().firstValue("cache-control").orElseThrow())
+        .startsWith("public");
+    assertThat(statusOf(signed.resolve("384-0.m4s")))
+        .as("a signature is for one file")
+        .isEqualTo(403);
+
+    club.lumen(0, "revoke", "--viewer=fay");
+    assertThat(Stream.of(part, rung, rung.resolve("384-1.m4s")).map(ConcertIT::statusOf))
+        .containsOnly(403);
+    club.lumen(0, "unpublish", "tromso");
+    assertThat(statusOf(whole)).isEqualTo(403);
+  }
+
+  @Test
+  void anExpiredTicketGetsNoPlainRenditionAndNorDoesAShowings() {
+    URI brief = URI.create(club.lumen(0, "ticket", "oslo", "gus", "--plain", "--life-s=2"));
+    club.lumen(
+        0,
+        "showing schedule",
+        "oslo",
+        "--name=gala",
+        "--at=" + Instant.now().plusSeconds(30),
+        "--lobby-s=600");
+    String ofShowing = club.lumen(0, "ticket", "oslo", "hal", "--showing=gala");
+
+    soon(() -> assertThat(new String(fetch(brief).body(), UTF_8)).contains("expired"));
+    assertThat(statusOf(brief)).isEqualTo(403);
+    soon(
+        () ->
+            assertThat(
+                    new String(
+                        fetch(URI.create(PlainAccess.url(club.cluster(), ofShowing, 0))).body(),
+                        UTF_8))
+                .contains("keep step"));
+    club.lumen(0, "showing cancel", "gala");
+  }
+
+  private static int statusOf(URI address) {
+    return Assertions.assertDoesNotThrow(() -> fetch(address)).statusCode();
   }
 
   @Test

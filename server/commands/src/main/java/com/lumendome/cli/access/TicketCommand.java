@@ -6,6 +6,7 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.keys.Privilege;
 import com.lumendome.media.BadInputException;
+import com.lumendome.node.about.PlainAccess;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.routing.FleetMap;
@@ -106,6 +107,11 @@ public final class TicketCommand implements Callable<Integer> {
       description = "Where they hold, such as NO,SE; by default, everywhere.")
   private @Nullable List<@Nullable String> countries;
 
+  @Option(
+      names = "--plain",
+      description = "Prints the addresses of the show's plain rendition, for any HLS player.")
+  private boolean plain;
+
   @Mixin private PlaceOptions place;
 
   @Spec private CommandSpec spec;
@@ -143,6 +149,13 @@ public final class TicketCommand implements Callable<Integer> {
 
   /** Makes a line from a ticket and the sites that came with it. */
   private BiFunction<String, List<String>, String> form(ClusterFile cluster) {
+    if (plain) {
+      if (dashboard != null || site != null || showing != null || countries != null) {
+        throw new BadInputException(
+            "--plain does not go with --link, --site, --showing or --countries");
+      }
+      return (ticket, _) -> PlainAccess.url(cluster, ticket, 0);
+    }
     if (dashboard == null) {
       if (site != null) {
         throw new BadInputException("--site goes with --link: a ticket is good at every site");

@@ -2,6 +2,7 @@ package com.lumendome.cli.shows;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.client.ControlClient;
@@ -11,6 +12,7 @@ import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.about.AboutFetch;
 import com.lumendome.node.about.Captions;
 import com.lumendome.origin.about.AboutDraft;
+import com.lumendome.origin.about.AboutOffice;
 import com.lumendome.origin.about.SavedText;
 import com.lumendome.origin.about.SetList;
 import com.lumendome.origin.about.ShowTime;
@@ -23,7 +25,6 @@ import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -32,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -82,6 +84,8 @@ public final class AboutCommand implements Callable<Integer> {
       description = "That of a file which is not in Unicode, such as windows-1251.")
   private @Nullable Charset encoding;
 
+  @Mixin private JsonOption output;
+
   @Spec private CommandSpec spec;
 
   @Override
@@ -103,7 +107,7 @@ public final class AboutCommand implements Callable<Integer> {
         }
         ShowNotes.edit(log, show.id(), edit.about()).join().orThrow();
       }
-      print(show, after);
+      output.print(AboutOffice.Described.of(show, after), text(show, after));
     }
     return ExitStatus.OK;
   }
@@ -197,17 +201,18 @@ public final class AboutCommand implements Callable<Integer> {
   }
 
   /** It can be edited, and given to {@code --songs}. */
-  private void print(ShowEntry show, About about) {
-    PrintWriter out = spec.commandLine().getOut();
-    out.println("# " + Excerpt.of(show.title()) + ", " + ShowTime.text(show.seconds()));
-    out.println(
+  private static String text(ShowEntry show, About about) {
+    StringJoiner out = new StringJoiner("\n");
+    out.add("# " + Excerpt.of(show.title()) + ", " + ShowTime.text(show.seconds()));
+    out.add(
         "# captions: "
             + (about.languages().isEmpty() ? "none" : String.join(", ", about.languages())));
-    out.println("# poster: " + (about.posterFile().isPresent() ? "yes" : "none"));
+    out.add("# poster: " + (about.posterFile().isPresent() ? "yes" : "none"));
     About.Thumbnails stills = about.thumbnails();
-    out.println("# thumbnails: " + (stills == null ? "none" : "every " + stills.everyS() + " s"));
-    out.println("# plain rendition: " + (about.plain() ? "yes" : "none"));
-    about.songs().forEach(song -> out.println(SetList.line(song)));
+    out.add("# thumbnails: " + (stills == null ? "none" : "every " + stills.everyS() + " s"));
+    out.add("# plain rendition: " + (about.plain() ? "yes" : "none"));
+    about.songs().forEach(song -> out.add(SetList.line(song)));
+    return out.toString();
   }
 
   private void note(String note) {

@@ -31,6 +31,7 @@ final class FilmOptions {
           "--top-kbps",
           "--sound-kbps",
           "--for-old-players",
+          "--plain",
           "--part",
           "--join",
           "--parts-folder");
@@ -100,6 +101,13 @@ final class FilmOptions {
           "Encode a video as release 0.6 did, which needs more link. Give it until no viewer has a player of that release.")
   boolean forOldPlayers;
 
+  // Off, since it is outside seats and the auction. It reaches devices that cannot decode tiles,
+  // and any CDN. See journal/plain-rendition.md.
+  @Option(
+      names = "--plain",
+      description = "Also encode a video without tiles, as HLS for any player or CDN.")
+  boolean plain;
+
   @Option(
       names = "--part",
       paramLabel = "K/N",
@@ -134,6 +142,10 @@ final class FilmOptions {
     if (forOldPlayers && !rates().equals(FilmRates.USUAL)) {
       throw new BadInputException(
           "--for-old-players has that release's rates, and takes no others");
+    }
+    if (plain && (part != null || (codec == VideoCodec.AV1 && !av1Only))) {
+      throw new BadInputException(
+          "--plain goes with the whole show in H.264, and not with a part or a twin");
     }
     if (part != null && join != null) {
       throw new BadInputException("--part does not go with --join, which comes after all parts");

@@ -16,6 +16,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.origin.about.AboutDraft;
 import com.lumendome.origin.about.AboutFolder;
+import com.lumendome.origin.plain.PlainFolder;
 import com.lumendome.origin.publishing.EarlierEncoding;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.origin.publishing.Publisher;
@@ -29,6 +30,7 @@ import com.lumendome.origin.storage.UploadLock;
 import com.lumendome.packager.FilmPart;
 import com.lumendome.packager.JoinedShow;
 import com.lumendome.packager.PartStore;
+import com.lumendome.packager.PlainRendition;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.about.FilmNotes;
 import com.lumendome.packager.correct.Correction;
@@ -113,6 +115,7 @@ public final class PublishCommand implements Callable<Integer> {
   @Spec private CommandSpec spec;
 
   private @Nullable PartStore joined;
+  private @Nullable PlainRendition plain;
 
   @Override
   public Integer call() throws IOException {
@@ -197,13 +200,24 @@ public final class PublishCommand implements Callable<Integer> {
         }
       }
     }
+    addPlain(shows, copy);
     publication.commit(shows, copy, notesOfFilm(copy));
     mendEarlierEncodings(maker, copy, shows, shows.path(), publication);
     return copy;
   }
 
+  private void addPlain(FolderStorage shows, Copy show) throws IOException {
+    if (plain != null && !new PlainFolder(new StoredCopy(shows, show.folder())).hasEveryFile()) {
+      note("encoding the plain rendition");
+      plain.addTo(shows.path().resolve(show.folder()), show.seconds());
+    }
+  }
+
   private AboutDraft notesOfFilm(Copy show) throws IOException {
     AboutDraft draft = new AboutDraft();
+    if (plain != null) {
+      draft.hasPlainRendition();
+    }
     if (video != null) {
       new FilmNotes(video, show.seconds(), this::note).addTo(draft);
     }
@@ -233,6 +247,14 @@ public final class PublishCommand implements Callable<Integer> {
           storage instanceof S3Storage store
               ? correctInBucket(maker, rule, cluster, store, publication)
               : write(maker, (FolderStorage) storage, rule);
+      if (made.isEmpty() && old.about().plain()) {
+        if (maker.isRetitling()
+            && new PlainFolder(old.sold()).copyTo(new StoredCopy(storage, copy.folder()))) {
+          notes.hasPlainRendition();
+        } else {
+          note("the new show has no plain rendition, which can only be made from a film");
+        }
+      }
       publication.commit(storage, copy, made.isEmpty() ? notes : new AboutDraft());
       made.add(copy);
     }
@@ -304,6 +326,7 @@ public final class PublishCommand implements Callable<Integer> {
     Copy copy = upload(source, show.id().toString(), show.segments(), store, publication, null);
     if (source.storage() instanceof FolderStorage) {
       new AboutFolder(source).copyTo(new AboutFolder(new StoredCopy(store, copy.folder())));
+      new PlainFolder(source).copyTo(new StoredCopy(store, copy.folder()));
     }
     if (source.storage() instanceof FolderStorage incoming) {
       Folders.delete(incoming.path().resolve(source.folder()));
@@ -362,6 +385,7 @@ public final class PublishCommand implements Callable<Integer> {
             film.layout(),
             film.rates(),
             this::note);
+    plain = film.plain ? new PlainRendition(show) : null;
     return film.forOldPlayers ? show.forPlayersOf06() : show;
   }
 
@@ -403,6 +427,11 @@ public final class PublishCommand implements Callable<Integer> {
               store,
               publication,
               null);
+      StoredCopy uploaded = new StoredCopy(store, copy.folder());
+      if (plain != null && !new PlainFolder(uploaded).hasEveryFile()) {
+        addPlain(waiting, made);
+        new PlainFolder(new StoredCopy(waiting, made.folder())).copyTo(uploaded);
+      }
       Folders.delete(waiting.path().resolve(made.folder()));
       publication.commit(store, copy, notesOfFilm(copy));
       mendEarlierEncodings(maker, copy, store, waiting.path(), publication);

@@ -103,7 +103,8 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     } catch (Denial denial) {
       throw denial.overHttp();
     }
-    return notes.answer(new AboutDesk.Question(path, ticket, open, caller.camera(), atS));
+    return notes.answer(
+        new AboutDesk.Question(path, caller.ticket(), ticket, open, caller.camera(), atS));
   }
 
   private Holder holder(Admitted admitted, Digest camera, Sale sale) {

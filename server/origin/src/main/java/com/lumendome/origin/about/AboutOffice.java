@@ -52,7 +52,24 @@ public final class AboutOffice {
       List<Song> songs,
       Map<String, String> captions,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String poster,
-      boolean plain) {}
+      boolean plain) {
+    public static Described of(ShowEntry show, About about) {
+      Map<String, String> captions = new TreeMap<>();
+      about
+          .languages()
+          .forEach(
+              it ->
+                  captions.put(it, AboutFetch.path(show.id(), about.captionsIn(it).orElseThrow())));
+      return new Described(
+          show.id(),
+          show.title(),
+          show.seconds(),
+          about.songs(),
+          captions,
+          about.posterFile().map(it -> AboutFetch.path(show.id(), it)).orElse(null),
+          about.plain());
+    }
+  }
 
   private record Seen(List<Instant> copies, About about) {}
 
@@ -89,21 +106,7 @@ public final class AboutOffice {
         catalogue()
             .onSale(request.path("show"))
             .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
-    About about = notes().of(show.id());
-    Map<String, String> captions = new TreeMap<>();
-    about
-        .languages()
-        .forEach(
-            it -> captions.put(it, AboutFetch.path(show.id(), about.captionsIn(it).orElseThrow())));
-    return Response.json(
-        new Described(
-            show.id(),
-            show.title(),
-            show.seconds(),
-            about.songs(),
-            captions,
-            about.posterFile().map(it -> AboutFetch.path(show.id(), it)).orElse(null),
-            about.plain()));
+    return Response.json(Described.of(show, notes().of(show.id())));
   }
 
   private Response give(Request request) {

@@ -185,6 +185,13 @@ public record FolderStorage(Path path) implements ShowStorage {
   }
 
   @Override
+  public void copy(String from, String to) throws IOException {
+    Files.deleteIfExists(path.resolve(to));
+    Folders.linkOrCopy(path.resolve(from), path.resolve(to));
+    AtomicFiles.sync(AtomicFiles.folderOf(path.resolve(to)));
+  }
+
+  @Override
   public void write(String file, byte[] bytes) throws IOException {
     AtomicFiles.write(path.resolve(file), bytes);
   }

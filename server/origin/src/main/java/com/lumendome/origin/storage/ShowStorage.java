@@ -73,6 +73,11 @@ public interface ShowStorage {
    */
   void read(List<Span> spans, ByteBuffer out) throws IOException;
 
+  /** For a file that nobody changes. */
+  default void copy(String from, String to) throws IOException {
+    write(to, read(from));
+  }
+
   /** A reader finds the old content or the new. */
   void write(String path, byte[] bytes) throws IOException;
 

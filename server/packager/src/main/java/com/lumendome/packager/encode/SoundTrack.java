@@ -2,6 +2,7 @@ package com.lumendome.packager.encode;
 
 import static com.lumendome.media.VideoFormat.SOUND_PACKETS_A_SEGMENT;
 
+import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.VideoFormat;
@@ -94,6 +95,14 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
             file)
         .run(work);
     return new SoundTrack(file, rates.soundPacketBytes(), "");
+  }
+
+  /** Writes the film's stereo in AAC, for players that know no Opus. It lasts at least so long. */
+  public static void writeAac(SourceVideo video, SourceSound sound, int seconds, Path file)
+      throws IOException {
+    Ffmpeg.Command encoder =
+        inStep("apad=whole_dur=" + seconds).options("-c:a aac -b:a 192k %s", file.getFileName());
+    var _ = decodeInto(encoder, video, sound, 0, seconds, AtomicFiles.folderOf(file));
   }
 
   /** Whether it stands in for a packet after the end of the film's sound. */

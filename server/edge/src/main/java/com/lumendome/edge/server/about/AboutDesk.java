@@ -15,6 +15,7 @@ import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.Node;
 import com.lumendome.node.about.AboutFetch;
 import com.lumendome.node.about.Captions;
+import com.lumendome.node.about.PlainAccess;
 import com.lumendome.state.catalogue.About;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
@@ -60,7 +61,8 @@ public final class AboutDesk {
    * @param open false before the ticket opens, when only the index and the poster are given
    * @param atS the second of which a thumbnail is wanted
    */
-  public record Question(String path, Ticket ticket, boolean open, int camera, int atS) {}
+  public record Question(
+      String path, String signed, Ticket ticket, boolean open, int camera, int atS) {}
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   private record Index(
@@ -70,7 +72,9 @@ public final class AboutDesk {
       List<Song> songs,
       List<Language> captions,
       @Nullable String poster,
-      @Nullable Stills thumbnails) {}
+      @Nullable Stills thumbnails,
+      @Nullable String plain,
+      @Nullable Integer plainFromS) {}
 
   private record Language(String language, String path) {}
 
@@ -78,6 +82,7 @@ public final class AboutDesk {
 
   private record FileOf(String show, String name) {}
 
+  private final Node node;
   private final ControlView log;
   private final AsyncLoadingCache<FileOf, byte[]> files;
   private final LoadingCache<String, AtomicLong> spent =
@@ -87,6 +92,7 @@ public final class AboutDesk {
           .build(_ -> new AtomicLong());
 
   public AboutDesk(Node node, ControlView log) {
+    this.node = node;
     this.log = log;
     files =
         Caffeine.newBuilder()
@@ -140,7 +146,10 @@ public final class AboutDesk {
     ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
     ShowEntry show = catalogue.listing(question.ticket.show().toString());
     ShowRange range = question.ticket.terms().range();
-    About.Thumbnails stills = notesOf(cameraOf(question)).thumbnails();
+    About ofCamera = notesOf(cameraOf(question));
+    About.Thumbnails stills = ofCamera.thumbnails();
+    int cameraS = catalogue.listing(cameraOf(question)).seconds();
+    boolean plain = ofCamera.plain() && PlainAccess.refusal(question.ticket, cameraS).isEmpty();
     return new Index(
         show.title(),
         show.seconds(),
@@ -158,7 +167,9 @@ public final class AboutDesk {
             .toList(),
         about.languages().stream().map(it -> new Language(it, CAPTIONS + it)).toList(),
         about.posterFile().map(_ -> POSTER).orElse(null),
-        stills == null ? null : new Stills(stills.everyS(), THUMBNAIL));
+        stills == null ? null : new Stills(stills.everyS(), THUMBNAIL),
+        plain ? PlainAccess.url(node.cluster(), question.signed, question.camera) : null,
+        plain ? PlainAccess.SEGMENT_S * PlainAccess.segments(range, cameraS).getFirst() : null);
   }
 
   /** The last that lies in the range and is no later, or else the first in the range. */

@@ -1,0 +1,263 @@
+package com.lumendome.origin.plain;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.lumendome.keys.Ticket;
+import com.lumendome.media.range.ShowRange;
+import com.lumendome.node.about.PlainAccess;
+import com.lumendome.origin.storage.ShowList;
+import com.lumendome.origin.storage.ShowStorage;
+import com.lumendome.origin.storage.StorageThreads;
+import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.ShowNotes;
+import com.lumendome.tickets.Denial;
+import com.lumendome.tickets.NodeAccess;
+import com.lumendome.tickets.TicketJudge;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.Access;
+import com.lumendome.transport.http.ByteRange;
+import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.PacedLink;
+import com.lumendome.transport.http.Request;
+import com.lumendome.transport.http.Response;
+import com.lumendome.transport.http.Routes;
+import com.lumendome.transport.http.Turns;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.MessageDigest;
+import java.util.HexFormat;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.apache.commons.io.IOUtils;
+
+/**
+ * Serves plain renditions as HLS, to anybody with a ticket. Every request for a playlist or a
+ * segment names the ticket, and is judged here, so a revocation acts within a segment. The bytes
+ * are behind a redirect, at a signed path that all viewers of that hour share, and that a CDN
+ * keeps.
+ */
+public final class PlainOffice {
+  private static final String MEDIA_PATH = "/v1/plain-media";
+  private static final String PLAYLIST = "application/vnd.apple.mpegurl";
+
+  /** A signed path is handed out for this long, and is good for as long again. */
+  private static final long WINDOW_S = 3_600;
+
+  private static final int STORAGE_WAIT_MS = 8_000;
+  private static final int PIECE_BYTES = 256 << 10;
+
+  /** A segment's turn on the link is booked before its size is known, and corrected afterwards. */
+  private static final int USUAL_BYTES = 2 << 20;
+
+  private static final Pattern FILE =
+      Pattern.compile("([0-9]{1,4})(?:(\\.m3u8)|-init\\.mp4|-(0|[1-9][0-9]{0,4})\\.m4s)");
+
+  private final NodeAccess access;
+  private final ShowList shows;
+  private final StorageThreads threads;
+  private final PacedLink link;
+
+  /** Fewer than the threads that one show may take, so that sites' fetches always find some. */
+  private final Turns reads = new Turns(32, "reads of plain renditions");
+
+  /** By folder. A rendition that is made again has the same files, so none goes stale. */
+  private final Map<String, PlainLadder> ladders = new ConcurrentHashMap<>();
+
+  public PlainOffice(NodeAccess access, ShowList shows, StorageThreads threads, PacedLink link) {
+    this.access = access;
+    this.shows = shows;
+    this.threads = threads;
+    this.link = link;
+  }
+
+  public void addTo(Routes routes) {
+    routes
+        .get(PlainAccess.PATH + "/{ticket}/{camera}/{file}", Access.PUBLIC, forPages(this::direct))
+        .get(
+            MEDIA_PATH + "/{show}/{key}/{until}/{signature}/{file}",
+            Access.PUBLIC,
+            forPages(this::media));
+  }
+
+  /** Pages of any origin may read every answer, and no cache keeps one that does not say so. */
+  private static Routes.Handler forPages(Routes.Handler handler) {
+    return request -> {
+      Response response;
+      try {
+        response = handler.handle(request);
+      } catch (HttpError e) {
+        response = Response.text(e.status(), String.valueOf(e.getMessage()));
+      }
+      return response
+          .withHeader("access-control-allow-origin", "*")
+          .withHeader(
+              "cache-control", response.headers().getOrDefault("cache-control", "no-store"));
+    };
+  }
+
+  private Response direct(Request request) {
+    int camera = request.pathInt("camera");
+    TicketJudge judge = access.judge();
+    TicketJudge.Admitted admitted = admit(judge, request.path("ticket"), camera);
+    Ticket ticket = admitted.ticket();
+    String show = access.log().part(ShowNotes.KIND).ownerOf(ticket.show().toString());
+    PlainLadder ladder = ladderOf(show);
+    Optional<String> refusal = PlainAccess.refusal(ticket, ladder.seconds());
+    if (refusal.isPresent()) {
+      throw new HttpError(403, refusal.get());
+    }
+    String file = request.path("file");
+    ShowRange range = ticket.terms().range();
+    if (file.equals(PlainAccess.MASTER)) {
+      // With a pass, the viewing outlasts its ticket, as at a site.
+      String pass =
+          judge.pass(admitted).orElseThrow(() -> new HttpError(503, "no pass can be made yet"));
+      return Response.bytes(
+          PLAYLIST, ladder.masterPlaylist("../../" + pass + "/" + camera + "/").getBytes(UTF_8));
+    }
+    Matcher name = FILE.matcher(file);
+    if (!name.matches() || !ladder.hasRung(Integer.parseInt(name.group(1)))) {
+      throw new HttpError(404, "the plain rendition has no such file");
+    }
+    if (name.group(2) != null) {
+      return Response.bytes(
+          PLAYLIST, ladder.playlist(Integer.parseInt(name.group(1)), range).getBytes(UTF_8));
+    }
+    if (name.group(3) != null
+        && !PlainAccess.segments(range, ladder.seconds())
+            .contains(Integer.parseInt(name.group(3)))) {
+      throw new HttpError(403, "the ticket does not cover this segment");
+    }
+    long until = access.now().getEpochSecond() / WINDOW_S + 2;
+    String signed =
+        "%s/%s/%s/%s/%s/%s"
+            .formatted(
+                MEDIA_PATH,
+                show,
+                OperatorClient.escape(ticket.keyId()),
+                until,
+                signature(ticket.keyId(), show, until, file),
+                file);
+    // It is relative, so that it keeps whatever a CDN has put before the path.
+    return Response.text(302, "see the signed path").withHeader("location", "../../../.." + signed);
+  }
+
+  private TicketJudge.Admitted admit(TicketJudge judge, String ticket, int camera) {
+    if (!access.informed()) {
+      throw new HttpError(503, "this origin has not caught up with the control log");
+    }
+    try {
+      return judge.admit(ticket, camera, false);
+    } catch (Denial denial) {
+      throw denial.overHttp();
+    }
+  }
+
+  /** It waits its turn as sharp tiles do, behind the base layers that sites are fetching. */
+  private Response media(Request request) {
+    String show = request.path("show");
+    String file = request.path("file");
+    int until = request.pathInt("until");
+    long leftS = until * WINDOW_S - access.now().getEpochSecond();
+    byte[] right = signature(request.path("key"), show, until, file).getBytes(UTF_8);
+    if (leftS <= 0 || !MessageDigest.isEqual(right, request.path("signature").getBytes(UTF_8))) {
+      throw new HttpError(403, "this path has expired, or was never signed");
+    }
+    Routes.Handler answer =
+        forPages(
+            _ ->
+                open(request, show, file)
+                    .withHeader("cache-control", "public, immutable, max-age=" + leftS));
+    return link.send(request, true, USUAL_BYTES, () -> answer.handle(request));
+  }
+
+  private Response open(Request request, String show, String file) {
+    PlainFolder folder = folderOf(show);
+    ShowStorage.OpenRange open =
+        read(
+            show,
+            () -> folder.copy().storage().open(folder.pathOf(file), ByteRange.asked(request)));
+    Response.Body body =
+        out -> {
+          for (long left = open.range().length(); left > 0; left -= PIECE_BYTES) {
+            // A read that hangs past its wait must not be left with a buffer that is used again.
+            ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, left));
+            try {
+              out.send(read(show, () -> fill(open, piece)));
+            } catch (HttpError afterTheStatusWent) {
+              throw new IOException(afterTheStatusWent);
+            }
+          }
+        };
+    return Response.ranged(open.range(), body)
+        .withHeader("content-type", "video/mp4")
+        .whenDone(open.bytes());
+  }
+
+  private static ByteBuffer fill(ShowStorage.OpenRange open, ByteBuffer piece) throws IOException {
+    IOUtils.readFully(open.bytes(), piece);
+    return piece.flip();
+  }
+
+  /** Every origin has the secret of a key that has sold a ticket. */
+  private String signature(String keyId, String show, long until, String file) {
+    String secret = access.state().use(keyId).passSecret();
+    if (secret.isEmpty()) {
+      throw new HttpError(403, "this origin knows no such key");
+    }
+    try {
+      Mac mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(secret.getBytes(UTF_8), mac.getAlgorithm()));
+      return HexFormat.of()
+          .formatHex(
+              mac.doFinal(String.join("\0", "plain", show, "" + until, file).getBytes(UTF_8)),
+              0,
+              16);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot sign a path", e);
+    }
+  }
+
+  private PlainLadder ladderOf(String show) {
+    if (!access.log().part(ShowNotes.KIND).of(show).plain()) {
+      throw new HttpError(404, "the show has no plain rendition");
+    }
+    PlainFolder folder = folderOf(show);
+    PlainLadder ladder = ladders.get(folder.copy().folder());
+    if (ladder == null) {
+      ladder =
+          read(show, folder::ladder)
+              .orElseThrow(() -> new HttpError(503, "this origin lacks the plain rendition"));
+      ladders.put(folder.copy().folder(), ladder);
+    }
+    return ladder;
+  }
+
+  private PlainFolder folderOf(String show) {
+    boolean gone = access.log().part(ShowCatalogue.KIND).listing(show).unpublished();
+    return new PlainFolder(
+        shows
+            .copyOf(show)
+            .orElseThrow(
+                () ->
+                    new HttpError(gone ? 403 : 503, "this origin does not have the show on sale")));
+  }
+
+  private <T> T read(String show, StorageThreads.Work<T> work) {
+    try (Closeable _ = reads.take()) {
+      return threads.call(show, STORAGE_WAIT_MS, work);
+    } catch (IOException e) {
+      throw new HttpError(503, "this origin cannot read the plain rendition");
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new HttpError(503, "this origin is stopping");
+    }
+  }
+}
