@@ -116,8 +116,9 @@ The joined streams went through NVIDIA's decoder (NVDEC of an H200, driver 580.1
 |---|---|---|
 | 0.6.1's rewriter and tiles, 320 pixels | 3,000 of 3,000 | 0 |
 | The same, 640 pixels | 3,000 of 3,000 | 0 |
-
-**The streams with B frames have not been tried there.** They were ready, and no machine could be had in four tries. They differ in their counter of order and in frames that are no references, and follow the standard.
+| B frames in groups, 320 pixels | 3,000 of 3,000 | 0 |
+| The same, 640 pixels | 3,000 of 3,000 | 0 |
+| The same, 64 pixels, long enough for its counters to wrap around | 135,000 of 135,000 | 0 |
 
 That is one maker's decoder. No phone's or headset's has been tried.
 

@@ -78,7 +78,7 @@ In Chromium, on a link of 25 Mbps with no delay, the first base picture after a 
 
 **The bounds are missed on slow links.** Under 10 Mbps the p99 rises by 190 to 280 ms, and under 3 Mbps one start in 100 to 200 [is now late](bugs/mid-gop-start-is-late.md). Those viewers start at the end of a GOP, and need it and the next key segment at once. A start at a key segment, such as a show's first, costs what it did.
 
-At the default quality the GOPs are smaller, and last 4 s in every film that was tried but the drive. With the church's sizes (85, 25, 25, 24) the four columns are 173, 457, 567 and 953 ms, and with the busker's (85, 51, 54, 48) 186, 496, 727 and 1,356, with no missed deadline. A film may still have GOPs of 300 kB, so the bug stays open.
+At the default quality the GOPs are smaller, and last 4 s in every film that was tried but the drive. With the church's sizes (85, 25, 25, 24) the four columns are 173, 457, 567 and 953 ms, and with the busker's (85, 51, 54, 48) 186, 496, 727 and 1,356, with no missed deadline. A film could still have GOPs of 300 kB, until [a smaller base layer](half-the-link.md) brought the limit to 170.
 
 The site sends the earlier seconds in the same burst as the first that is shown, and asks its sources for all of them at once. The decoder takes only the references of the past, which are a third of its frames.
 

@@ -13,6 +13,7 @@ import com.lumendome.packager.container.SphereTurn;
 import com.lumendome.packager.container.TransportStream;
 import com.lumendome.packager.encode.AccessUnits;
 import com.lumendome.packager.encode.Distortion;
+import com.lumendome.packager.encode.Edition;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.source.FilmLayout;
@@ -55,7 +56,7 @@ public final class FfmpegOutputs {
                 picture.cover(),
                 VideoCodec.H264,
                 FilmRates.USUAL,
-                false)
+                Edition.CURRENT)
             .widths()
             .getLast();
     assertThat(width).isBetween(VideoFormat.WIDTH_STEP, VideoFormat.MAX_WIDTH);

@@ -14,6 +14,7 @@ import com.lumendome.origin.publishing.ShowDraft;
 import com.lumendome.origin.publishing.ShowMaker;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.packager.encode.ClipEncoder;
+import com.lumendome.packager.encode.Edition;
 import com.lumendome.packager.encode.EncodingPool;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
@@ -47,7 +48,8 @@ public final class VideoShow implements ShowMaker {
   private static final int ENCODING_OF_060 = 8;
   private static final int ENCODING_OF_061 = 9;
   private static final int LOOPED_SOUND_ENCODING = 10;
-  private static final int ENCODING_OF_070 = 11;
+  private static final int B_FRAMES_ENCODING = 11;
+  private static final int SMALL_BASE_ENCODING = 12;
 
   private final int encoding;
   private final String title;
@@ -100,7 +102,15 @@ public final class VideoShow implements ShowMaker {
       FilmRates rates,
       Consumer<String> warnings)
       throws IOException {
-    this(title, file, length, codec, layout, rates, ENCODING_OF_070, warnings);
+    this(
+        title,
+        file,
+        length,
+        codec,
+        layout,
+        rates,
+        codec == VideoCodec.H264 ? SMALL_BASE_ENCODING : B_FRAMES_ENCODING,
+        warnings);
   }
 
   private VideoShow(
@@ -120,7 +130,13 @@ public final class VideoShow implements ShowMaker {
     this.warnings = warnings;
     video = SourceVideo.probe(file, layout);
     this.encoding = encoding;
-    encoder = ClipEncoder.of(codec, encoding < ENCODING_OF_070);
+    Edition edition =
+        switch (encoding) {
+          case SMALL_BASE_ENCODING -> Edition.CURRENT;
+          case B_FRAMES_ENCODING -> Edition.FIRST_OF_07;
+          default -> Edition.RELEASE_06;
+        };
+    encoder = ClipEncoder.of(codec, edition);
     try {
       encoder.requireFit(video.ffmpegVersion(), video.frameRate());
     } catch (BadInputException e) {
@@ -134,7 +150,7 @@ public final class VideoShow implements ShowMaker {
             picture.cover(),
             codec,
             rates,
-            encoding < ENCODING_OF_070);
+            edition);
     // A manifest checks the title and the length.
     var _ =
         new Manifest(
@@ -178,6 +194,9 @@ public final class VideoShow implements ShowMaker {
   public List<ShowMaker> earlierReleases() throws IOException {
     video.stamp().requireUnchanged();
     List<ShowMaker> earlier = new ArrayList<>();
+    if (encoding > B_FRAMES_ENCODING) {
+      earlier.add(as(B_FRAMES_ENCODING, layout));
+    }
     if (loopsSound()) {
       earlier.add(as(LOOPED_SOUND_ENCODING, layout));
     }
@@ -194,8 +213,8 @@ public final class VideoShow implements ShowMaker {
   }
 
   private VideoShow as(int earlierEncoding, FilmLayout told) throws IOException {
-    return new VideoShow(
-        title, video.file(), length, codec, told, FilmRates.EARLIER, earlierEncoding, _ -> {});
+    FilmRates rates = earlierEncoding < B_FRAMES_ENCODING ? FilmRates.EARLIER : ladder.rates();
+    return new VideoShow(title, video.file(), length, codec, told, rates, earlierEncoding, _ -> {});
   }
 
   @Override

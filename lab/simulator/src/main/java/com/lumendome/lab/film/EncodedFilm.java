@@ -118,8 +118,7 @@ public final class EncodedFilm {
     VideoShow maker = maker(OptionalInt.of(table.seconds()));
     // An earlier encoding's recipe names the same frames, and stays when the tiles' encoder
     // changes.
-    return new Master(
-        maker.frames(), format, table.seconds(), maker.earlierReleases().getFirst().recipe());
+    return new Master(maker.frames(), format, table.seconds(), maker.forPlayersOf06().recipe());
   }
 
   private VideoShow maker(OptionalInt seconds) throws IOException {

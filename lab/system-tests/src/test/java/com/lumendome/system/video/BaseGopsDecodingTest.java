@@ -36,6 +36,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The packager's base layer, through the player's schedule and ffmpeg. */
 class BaseGopsDecodingTest {
+  /** With the sound. {@link SimulatedGopsTest} starts at the end of such a GOP. */
+  static final int MOST_GOP_BYTES = 170_000;
+
   private static final int WIDTH = 192;
   private static final int PICTURE_BYTES = WIDTH * WIDTH / 2 * 3 / 2;
 
@@ -118,6 +121,24 @@ class BaseGopsDecodingTest {
 
     assertThat(manifest.baseKeyOf(1)).isOne();
     assertThat(manifest.bitrates().baseBytes()).isLessThanOrEqualTo(150_000);
+  }
+
+  @Test
+  void aWildSecondOfAStillFilmDoesNotMakeItsGopTooLargeForAStart() throws Exception {
+    TinyFilms.make(
+        folder,
+        "-f lavfi -i color=gray:s=384x192:r=10:d=8,noise=alls=40,noise=alls=99:allf=t:enable='gte(t,7)' -f lavfi -i sine=d=8 -qp 0 film.mp4");
+    VideoShow maker = new VideoShow("a", folder.resolve("film.mp4"), _ -> {});
+    Path shows = folder.resolve("shows");
+    Manifest manifest = new Publisher(shows).publish(maker, _ -> {});
+
+    ShowFolder show = new FolderStorage(shows).folder(manifest.id());
+    long gopBytes = 0;
+    for (int segment = 4; segment < 8; segment++) {
+      gopBytes += Files.size(show.pack(segment, Grid.BASE_LEVEL));
+    }
+    assertThat(manifest.baseKeyOf(7)).isEqualTo(4);
+    assertThat(gopBytes).isLessThanOrEqualTo(MOST_GOP_BYTES);
   }
 
   private static int dot(byte[] picture) {

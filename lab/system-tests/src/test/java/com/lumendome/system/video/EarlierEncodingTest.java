@@ -87,14 +87,13 @@ class EarlierEncodingTest {
     publishAgain(0, "--seconds=2");
 
     assertThat(lost)
-        .hasSize(3)
+        .hasSize(4)
         .allSatisfy((file, right) -> assertThat(file).hasBinaryContent(right));
   }
 
   @Test
   void aPublishForOldPlayersGivesTheLastReleasesShow() throws Exception {
-    String last =
-        publish(earlierReleases(folder.resolve("film.mov"), OptionalInt.empty()).getFirst());
+    String last = publish(earlierReleases(folder.resolve("film.mov"), OptionalInt.empty()).get(1));
     Folders.delete(folder.resolve("shows", last));
 
     assertThat(publishAgain(0, "--for-old-players")).endsWith(last);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.cli.Lumen;
 import com.lumendome.media.Grid;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -13,8 +12,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Crowds on a film whose GOPs of four seconds are as large as {@code publish} allows. */
+/** Crowds on a film whose GOPs of four seconds have 300 kB, the most that any show has. */
 class SimulatedGopsTest {
   private static final String HELD = "Every promise held.";
 
@@ -23,11 +24,16 @@ class SimulatedGopsTest {
   @BeforeEach
   void writeFilmAndTable() throws Exception {
     TinyFilms.make(folder, "-f lavfi -i testsrc2=192x96:r=30:d=4 film.mp4");
+    writeTable(150_000, 50_000);
+  }
+
+  private void writeTable(int keyBytes, int laterBytes) throws IOException {
     StringBuilder table =
         new StringBuilder("second,level,tile,bytes,psnr_db,base_gop,base_group\n");
     for (int second = 0; second < 4; second++) {
       for (int level = 0; level < Grid.LEVELS; level++) {
-        int bytes = level == Grid.BASE_LEVEL && second > 0 ? 50_000 : Grid.sphereBytes(level);
+        int bytes =
+            level > Grid.BASE_LEVEL ? Grid.sphereBytes(level) : second > 0 ? laterBytes : keyBytes;
         for (int tile = 0; tile < Grid.TILES; tile++) {
           table.append(
               "%s,%s,%s,%s,%s,4,6\n"
@@ -56,9 +62,13 @@ class SimulatedGopsTest {
     assertThat(startAtAGopsEnd(3)).contains(HELD);
   }
 
-  @Test
-  @KnownBug(journal = "mid-gop-start-is-late", failsWith = "base_deadline: broken")
-  void aStartAtAGopsEndIsInTimeOnTheSlowestLink() throws IOException {
+  /** From a film whose seconds are all alike to a still and silent one. */
+  @ParameterizedTest
+  @ValueSource(ints = {42_500, 110_000, 167_000})
+  void aStartAtTheEndOfTheLargestGopThatPublishMakesIsInTimeOnTheSlowestLink(int keyBytes)
+      throws IOException {
+    writeTable(keyBytes, (BaseGopsDecodingTest.MOST_GOP_BYTES - keyBytes) / 3);
+
     assertThat(startAtAGopsEnd(1.6)).contains(HELD);
   }
 

@@ -136,7 +136,7 @@ class TileTurnsTest {
     Path film = Files.move(folder.resolve("decoded"), folder.resolve("film.mp4"));
     Path shows = folder.resolve("shows");
     VideoShow today = new VideoShow("a", film, _ -> {});
-    ShowMaker maker = group == 1 ? today.earlierReleases().getFirst() : today;
+    ShowMaker maker = group == 1 ? today.forPlayersOf06() : today;
     Manifest manifest = new Publisher(shows).publish(maker, _ -> {});
     VideoFormat format = Objects.requireNonNull(manifest.video());
     assertThat(format.get(VideoFormat.Feature.GROUP)).isEqualTo(group);

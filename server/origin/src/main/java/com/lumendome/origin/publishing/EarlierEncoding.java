@@ -106,7 +106,12 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
   private Catalog remake(ShowMaker today, ShowDraft draft, Optional<Catalog> stored)
       throws IOException {
     int segments = entry.seconds();
+    List<ShowMaker> makers = new ArrayList<>();
     for (ShowMaker maker : today.earlierReleases()) {
+      // Each attempt may encode the whole film.
+      makers.add(copy.hasRecipe(maker.recipe()) ? 0 : makers.size(), maker);
+    }
+    for (ShowMaker maker : makers) {
       PathUtils.cleanDirectory(draft.folder().path());
       if (maker.write(draft) == segments) {
         Catalog catalog =

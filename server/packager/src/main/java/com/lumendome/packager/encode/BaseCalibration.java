@@ -20,37 +20,45 @@ import java.util.stream.IntStream;
  */
 final class BaseCalibration {
   /**
-   * A viewer who joins in a GOP's last second waits for all of it. The slowest link that is
-   * promised play carries this much within a start's two seconds.
+   * What differs between editions.
+   *
+   * @param usualBytes of a second of picture, unless the publisher gives a rate. Fewer leave more
+   *     for sharp tiles, and lower the worst frames on slow decoders
+   * @param lone whether those are of a second that stands alone, and not of the chosen GOP's mean
+   * @param joinBytes the most for a GOP with its sound, since a viewer who joins in its last second
+   *     waits for all of it, and for the next key segment
+   * @param hardestPart how much of the hardest sample's GOP must fit in those. What does not is
+   *     encoded more coarsely
+   * @param worstCrf past this, the next smaller picture is nearer the source for the same bytes
    */
-  static final int JOIN_BYTES = 2 * Grid.sphereBytes(Grid.BASE_LEVEL);
+  private record Rules(
+      int usualBytes,
+      boolean lone,
+      int joinBytes,
+      double hardestPart,
+      double worstCrf,
+      List<Integer> smallerWidths) {}
 
-  /**
-   * The usual quality is what this buys for a second that stands alone. A poorer one leaves more
-   * for sharp tiles, and lowers the worst frames on slow decoders.
-   */
-  private static final int LONE_SECOND_BYTES = 60_000;
+  /** The slowest link that is promised play carries two such GOPs within a start's two seconds. */
+  private static final Rules CURRENT =
+      new Rules(18_750, false, 170_000, 0.5, 45, List.of(1_344, 960, 768));
+
+  private static final Rules FIRST_OF_07 =
+      new Rules(60_000, true, 300_000, 1.1, 44, List.of(1_344, 960));
 
   private static final List<Integer> LONGER_GOPS_S = List.of(2, VideoEncoding.LONGEST_GOP_S);
 
   /** A GOP is doubled only if that leaves at most this part of the bytes, since it slows joins. */
   private static final double WORTH_DOUBLING = 0.9;
 
-  /** x264 spends more on a key frame that more seconds lean on, which a lone second cannot show. */
-  private static final double MARGIN = 1.1;
-
-  /** Room for the hard passages of a film whose chosen rate passes {@link #JOIN_BYTES} anyway. */
+  /** Room for the hard passages of a film whose chosen rate passes a join's bytes anyway. */
   private static final double MOST_OVER_MEAN = 1.3;
-
-  /** Past this, the next smaller picture is nearer the source for the same bytes. */
-  private static final double WORST_CRF_OF_A_WIDTH = 44;
-
-  private static final List<Integer> SMALLER_WIDTHS = List.of(1_344, 960);
 
   /** The logarithm of the size is close to linear around these. */
   private static final List<Integer> TRIAL_CRFS = List.of(33, 43);
 
   private final LadderCalibration ladder;
+  private final Rules rules;
   private final List<Integer> widths;
 
   /** Each has a cost for each width and trial. */
@@ -65,11 +73,12 @@ final class BaseCalibration {
 
   BaseCalibration(LadderCalibration ladder) {
     this.ladder = ladder;
+    rules = ladder.edition() == Edition.CURRENT ? CURRENT : FIRST_OF_07;
     int widest = ladder.widths().getFirst();
     widths =
         IntStream.concat(
                 IntStream.of(widest),
-                SMALLER_WIDTHS.stream().mapToInt(it -> it).filter(it -> it < widest))
+                rules.smallerWidths.stream().mapToInt(it -> it).filter(it -> it < widest))
             .boxed()
             .toList();
   }
@@ -78,8 +87,7 @@ final class BaseCalibration {
   BaseCalibration sample(RawSecond second) throws IOException {
     List<Cost> costs = new ArrayList<>();
     int frameRate = second.frameRate();
-    for (int width : widths) {
-      BasePicture picture = BasePicture.scale(second, width);
+    for (BasePicture picture : BasePicture.scale(second, widths, ladder.edition())) {
       Ffmpeg.Command trials = Ffmpeg.ffmpeg().options(picture.input(picture.file()));
       TRIAL_CRFS.forEach(crf -> trials.options(GopBase.output(crf, frameRate, "base-" + crf)));
       trials.run(picture.folder());
@@ -105,8 +113,9 @@ final class BaseCalibration {
               .max()
               .orElseThrow();
       double halves = 2 * meanGopBytes(longer.width(), longer.crf(), seconds / 2);
-      if (MARGIN * hardest + seconds * soundBytes > JOIN_BYTES
-          || meanGopBytes(longer.width(), longer.crf(), seconds) > WORTH_DOUBLING * halves) {
+      double mean = meanGopBytes(longer.width(), longer.crf(), seconds);
+      if (Math.max(mean, rules.hardestPart * hardest) + seconds * soundBytes > rules.joinBytes
+          || mean > WORTH_DOUBLING * halves) {
         break;
       }
       chosen = longer;
@@ -117,11 +126,11 @@ final class BaseCalibration {
   private GopBase with(int gopSeconds, int soundBytes) {
     int width =
         widths.stream()
-            .filter(it -> crf(it, gopSeconds) <= WORST_CRF_OF_A_WIDTH)
+            .filter(it -> crf(it, gopSeconds) <= rules.worstCrf)
             .findFirst()
             .orElse(widths.getLast());
     double crf = crf(width, gopSeconds);
-    int mostBytes = Math.min(JOIN_BYTES, gopSeconds * Grid.sphereBytes(Grid.BASE_LEVEL));
+    int mostBytes = Math.min(rules.joinBytes, gopSeconds * Grid.sphereBytes(Grid.BASE_LEVEL));
     // A publisher's rate, or much sound, must still leave the picture its room.
     double pictureBytes =
         ladder.rates().baseKbps().isPresent()
@@ -133,8 +142,8 @@ final class BaseCalibration {
 
   private double crf(int width, int gopSeconds) {
     OptionalInt kbps = ladder.rates().baseKbps();
-    int seconds = kbps.isPresent() ? gopSeconds : 1;
-    int bytes = kbps.isPresent() ? FilmRates.bytes(kbps.getAsInt()) : LONE_SECOND_BYTES;
+    int seconds = kbps.isEmpty() && rules.lone ? 1 : gopSeconds;
+    int bytes = kbps.isPresent() ? FilmRates.bytes(kbps.getAsInt()) : rules.usualBytes;
     double crf = BaseEncoder.MIN_CRF;
     while (crf < GopBase.MAX_CRF
         && meanGopBytes(width, crf, seconds) > seconds * bytes * ladder.cover().shape / 2.0) {

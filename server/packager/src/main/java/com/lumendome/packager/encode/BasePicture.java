@@ -19,16 +19,33 @@ import java.util.stream.IntStream;
 public record BasePicture(RawSecond second, int width) {
   static final String STREAM = "base";
 
-  static BasePicture scale(RawSecond second, int width) throws IOException {
-    BasePicture picture = new BasePicture(second, width);
-    picture
+  /** Undoes the blur of a player's bilinear enlargement, which saves about a tenth of the bytes. */
+  private static final String SHARPEN = ",unsharp=3:3:0.8";
+
+  /** At each width, in one reading of the second. */
+  static List<BasePicture> scale(RawSecond second, List<Integer> widths, Edition edition)
+      throws IOException {
+    List<BasePicture> pictures = widths.stream().map(it -> new BasePicture(second, it)).toList();
+    StringBuilder copies = new StringBuilder();
+    StringBuilder scales = new StringBuilder();
+    StringBuilder outputs = new StringBuilder();
+    for (BasePicture picture : pictures) {
+      int width = picture.width;
+      String sharpen = edition == Edition.CURRENT && width < second.width() ? SHARPEN : "";
+      copies.append("[copy" + width + "]");
+      scales.append(
+          ";[copy%1$s]scale=%1$s:%2$s:flags=lanczos+accurate_rnd+bitexact%3$s[out%1$s]"
+              .formatted(width, picture.height(width), sharpen));
+      outputs.append(" -map [out%s] -f rawvideo %s".formatted(width, picture.file()));
+    }
+    pictures
+        .getFirst()
         .sphereInputs()
         .options(
-            "-filter_complex [0][1][2][3][4][5]vstack=%d,%s,scale=%d:%d:flags=lanczos+accurate_rnd+bitexact",
-            ROWS, second.stackEyes(), width, picture.height(width))
-        .options("-f rawvideo %s", picture.file())
+            "-filter_complex [0][1][2][3][4][5]vstack=%d,%s,split=%d%s%s%s",
+            ROWS, second.stackEyes(), widths.size(), copies, scales, outputs)
         .run(second.folder());
-    return picture;
+    return pictures;
   }
 
   /** A base layer in 72 equal cuts, each with the quality of its cell. */

@@ -11,10 +11,9 @@ import java.util.List;
  * to all of them as x264's constant rate factor, of which 6 more about halves the size.
  */
 public sealed interface ClipEncoder permits X264, SvtAv1 {
-  /** {@code earlier} asks for the bytes of a release before 0.7.0. */
-  static ClipEncoder of(VideoCodec codec, boolean earlier) {
+  static ClipEncoder of(VideoCodec codec, Edition edition) {
     return switch (codec) {
-      case H264 -> new X264(earlier ? 1 : X264.GROUP);
+      case H264 -> new X264(edition);
       case AV1 -> new SvtAv1();
     };
   }

@@ -21,10 +21,9 @@ import java.util.stream.IntStream;
  *
  * @param widths of the sphere at each level
  * @param cover half a sphere gets half the top level's bytes
- * @param earlier whether to give the bytes of a release before 0.7.0, which alone mend its shows
  */
 public record LadderCalibration(
-    List<Integer> widths, SphereCover cover, VideoCodec codec, FilmRates rates, boolean earlier) {
+    List<Integer> widths, SphereCover cover, VideoCodec codec, FilmRates rates, Edition edition) {
   private static final int MAX_BASE_WIDTH = 1_920;
 
   /** Two eyes of this width have about the pixels of one of that. */
@@ -39,10 +38,13 @@ public record LadderCalibration(
   private static final int LAST_HALVED_LEVEL = 2;
 
   /**
-   * What a second of the dearest view costs at levels 1 to 3. They lie around what a viewer can buy
-   * with 2.3 to 4.6 Mbps, which is its share of a full site. See journal/film-ladder.md.
+   * What a second of the dearest view costs at levels 1 to 3 in a trial, which is a fifth more than
+   * in the show. They lie around what a viewer can buy with 2.3 to 4.6 Mbps, which is its share of
+   * a full site. See journal/film-ladder.md.
    */
-  private static final List<Integer> VIEW_BYTES = List.of(160_000, 290_000, 530_000);
+  private static final List<Integer> VIEW_BYTES = List.of(190_000, 305_000, 530_000);
+
+  private static final List<Integer> FIRST_VIEW_BYTES = List.of(160_000, 290_000, 530_000);
 
   private static final int VIEWS = Grid.COLUMNS / TrialSizes.VIEW_COLUMNS;
 
@@ -71,10 +73,11 @@ public record LadderCalibration(
 
   /** {@code detail} is the source's width, which is rounded up so that none is lost. */
   public static LadderCalibration forSource(
-      int detail, int eyes, SphereCover cover, VideoCodec codec, FilmRates rates, boolean earlier) {
+      int detail, int eyes, SphereCover cover, VideoCodec codec, FilmRates rates, Edition edition) {
     // The margin keeps 3841 pixels from becoming 4032.
     int top = roundUp(Math.clamp(detail - detail / 100, 1, VideoFormat.MAX_WIDTH));
-    boolean halves = top >= HALVING_WIDTH && (earlier || codec == VideoCodec.AV1);
+    boolean halves =
+        top >= HALVING_WIDTH && (edition == Edition.RELEASE_06 || codec == VideoCodec.AV1);
     return new LadderCalibration(
         IntStream.rangeClosed(0, TOP_LEVEL)
             .mapToObj(
@@ -86,7 +89,12 @@ public record LadderCalibration(
         cover,
         codec,
         rates,
-        earlier);
+        edition);
+  }
+
+  /** Whether it gives the bytes of a release before 0.7.0. */
+  public boolean earlier() {
+    return edition == Edition.RELEASE_06;
   }
 
   /** The seconds to try, evenly spread. */
@@ -105,7 +113,7 @@ public record LadderCalibration(
 
   /** The sharp levels, from the lowest. */
   List<Rendition> choose(TrialSizes sizes, double maxCrf) {
-    if (earlier) {
+    if (earlier()) {
       return IntStream.rangeClosed(1, TOP_LEVEL)
           .mapToObj(it -> asEarlier(it, sizes, maxCrf))
           .toList();
@@ -117,9 +125,10 @@ public record LadderCalibration(
             maxCrf,
             crf -> sizes.sphereBytes(widths.getLast(), crf) <= topBytes * cover.shape / 2.0);
     List<Rendition> levels = new ArrayList<>();
-    for (int level = 1; level <= VIEW_BYTES.size(); level++) {
+    List<Integer> views = edition == Edition.CURRENT ? VIEW_BYTES : FIRST_VIEW_BYTES;
+    for (int level = 1; level <= views.size(); level++) {
       int width = widths.get(level);
-      int viewBytes = VIEW_BYTES.get(level - 1);
+      int viewBytes = views.get(level - 1);
       // Levels stay apart in a film that is too simple for its bytes, and in one that is too hard.
       double crf =
           finest(
@@ -131,7 +140,7 @@ public record LadderCalibration(
       levels.add(sparse ? rendition.thoroughly() : rendition);
     }
     double bridgeCrf = (levels.getLast().crf() + topCrf) / 2;
-    double bridgeBytes = Math.sqrt(1.0 * VIEW_BYTES.getLast() * VIEWS * topBytes);
+    double bridgeBytes = Math.sqrt(1.0 * views.getLast() * VIEWS * topBytes);
     levels.add(capped(widths.get(TOP_LEVEL - 1), bridgeCrf, (int) bridgeBytes));
     levels.add(capped(widths.getLast(), topCrf, topBytes));
     return levels;

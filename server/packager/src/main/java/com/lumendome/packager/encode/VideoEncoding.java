@@ -302,9 +302,13 @@ public record VideoEncoding(
   }
 
   private List<BasePicture> scale(List<Taken> gop, Pass pass) throws IOException {
+    List<Integer> width = List.of(pass.base.width());
     return EncodingPool.results(
         gop.stream()
-            .map(each -> pool.job(() -> BasePicture.scale(each.second, pass.base.width())))
+            .map(
+                each ->
+                    pool.job(
+                        () -> BasePicture.scale(each.second, width, ladder.edition()).getFirst()))
             .toList());
   }
 

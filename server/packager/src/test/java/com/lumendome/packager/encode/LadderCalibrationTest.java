@@ -19,7 +19,7 @@ class LadderCalibrationTest {
   private static final int WIDTH = 3_840;
   private static final double MAX_CRF = 51;
 
-  private LadderCalibration ladder = ladder(FilmRates.USUAL, false);
+  private LadderCalibration ladder = ladder(FilmRates.USUAL, Edition.CURRENT);
 
   @Test
   void threeLevelsLieAroundAFullSitesShareAndTheFourthHalfwayToTheTop() {
@@ -62,7 +62,7 @@ class LadderCalibrationTest {
   void aSmallFilmHasFewerLevelsThatAreEncodedThoroughly(int width, int thorough) {
     ladder =
         LadderCalibration.forSource(
-            width, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false);
+            width, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, Edition.CURRENT);
 
     assertThat(ladder.choose(film(_ -> 100_000), MAX_CRF))
         .map(Rendition::thorough)
@@ -71,7 +71,7 @@ class LadderCalibrationTest {
 
   @Test
   void aLowTopTakesTheOtherLevelsDownWithIt() {
-    ladder = ladder(new FilmRates(OptionalInt.empty(), 8_000, 160), false);
+    ladder = ladder(new FilmRates(OptionalInt.empty(), 8_000, 160), Edition.CURRENT);
 
     List<Double> bytes = sphereBytes(film(_ -> 100_000));
 
@@ -82,7 +82,7 @@ class LadderCalibrationTest {
 
   @Test
   void anEarlierReleasesLevelsCostWhatASyntheticShowsDo() {
-    ladder = ladder(FilmRates.EARLIER, true);
+    ladder = ladder(FilmRates.EARLIER, Edition.RELEASE_06);
 
     List<Double> bytes = sphereBytes(film(_ -> 200_000));
 
@@ -90,9 +90,9 @@ class LadderCalibrationTest {
         .allMatch(ratio -> ratio > 0.97 && ratio <= 1);
   }
 
-  private static LadderCalibration ladder(FilmRates rates, boolean earlier) {
+  private static LadderCalibration ladder(FilmRates rates, Edition edition) {
     return LadderCalibration.forSource(
-        WIDTH, 1, SphereCover.WHOLE, VideoCodec.H264, rates, earlier);
+        WIDTH, 1, SphereCover.WHOLE, VideoCodec.H264, rates, edition);
   }
 
   private TrialSizes film(IntToDoubleFunction columnBytesAtCrf30) {

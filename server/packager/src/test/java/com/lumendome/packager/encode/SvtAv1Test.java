@@ -34,7 +34,7 @@ class SvtAv1Test {
             film, new FilmLayout(Optional.of(EyeLayout.TOP_BOTTOM), Optional.empty(), false));
     Rendition coarsest =
         LadderCalibration.forSource(
-                768, 2, SphereCover.WHOLE, VideoCodec.AV1, FilmRates.USUAL, false)
+                768, 2, SphereCover.WHOLE, VideoCodec.AV1, FilmRates.USUAL, Edition.CURRENT)
             .trials()
             .getLast();
     RawSecond second = SourceDecoder.sample(video, 768, folder, 1).orElseThrow();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import com.lumendome.media.VideoCodec;
+import com.lumendome.packager.encode.Edition;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.encode.SoundTrack;
@@ -297,7 +298,7 @@ class OrdinaryFilesTest {
                     SphereCover.WHOLE,
                     VideoCodec.H264,
                     FilmRates.USUAL,
-                    false)
+                    Edition.CURRENT)
                 .widths())
         .containsOnly(WIDTH);
 

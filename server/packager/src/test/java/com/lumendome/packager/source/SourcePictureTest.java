@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.VideoCodec;
 import com.lumendome.packager.container.SphereTags;
+import com.lumendome.packager.encode.Edition;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.encode.LadderCalibration;
 import com.lumendome.packager.ffmpeg.TestFilms;
@@ -86,19 +87,19 @@ class SourcePictureTest {
   void theLevelsKeepTheDetailUpTo8K() {
     assertThat(
             LadderCalibration.forSource(
-                    4096, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false)
+                    4096, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, Edition.CURRENT)
                 .widths())
         .containsExactly(1920, 4224, 4224, 4224, 4224, 4224);
     assertThat(
             LadderCalibration.forSource(
-                    11_000, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, false)
+                    11_000, 1, SphereCover.WHOLE, VideoCodec.H264, FilmRates.USUAL, Edition.CURRENT)
                 .widths())
         .containsExactly(1920, 7680, 7680, 7680, 7680, 7680);
     for (VideoCodec codec : VideoCodec.values()) {
-      boolean earlier = codec == VideoCodec.H264;
+      Edition edition = codec == VideoCodec.H264 ? Edition.RELEASE_06 : Edition.FIRST_OF_07;
       assertThat(
               LadderCalibration.forSource(
-                      11_000, 1, SphereCover.WHOLE, codec, FilmRates.EARLIER, earlier)
+                      11_000, 1, SphereCover.WHOLE, codec, FilmRates.EARLIER, edition)
                   .widths())
           .containsExactly(1920, 3840, 3840, 7680, 7680, 7680);
     }

@@ -1,0 +1,131 @@
+# The last tenth: a smaller base layer, and what else was tried
+
+**The problem.** Lumen matched an untiled stream on 0.55 of its link, and the goal is 0.5. That is 0.6 dB. [The ledger](link-ledger.md) gave a quarter of the link to the base layer and the sound. `publish` also took 5% more core-seconds than in 0.6.1.
+
+**The decision.** The base layer's picture takes 150 kbps in every film, and is sharpened. Levels 1 and 2 cost a little more. x264 works harder on key frames, and much less on frames that no other refers to. [The manual](../docs/results/quality.md#against-an-untiled-stream) has the result.
+
+A setting that an untiled stream could use as well gains nothing against it. So the search was for what only tiles pay: the base layer, a key frame in each second, few levels, and the wrapping of each tile.
+
+All settings were chosen on the church, the busker, the drive and the band. A simulation here is one run of 50 viewers for 60 s on half the link, with the auction of commit 22a0b777a. Differences under 0.05 dB are noise, and 0.06 dB is 1% of the link.
+
+## Where a tile's bytes go
+
+Bytes of a mean tile at level 2, in one second of each film.
+
+| | All | Key frame | 8 P frames | 21 B frames |
+|---|---|---|---|---|
+| Church | 10,506 | 9,484 | 703 | 319 |
+| Busker | 7,895 | 3,562 | 2,721 | 1,614 |
+| Drive | 10,227 | 1,519 | 4,828 | 3,879 |
+
+About 185 of them are headers, and a proof adds 224 on the link. The rival has a quarter as many key frames, and that is most of what tiles lose. Only [anchors](link-ledger.md#anchors) touch it. They stay out: no form was found that spares a viewer a new anchor at each change of level.
+
+## The base layer
+
+### Cheaper at the same quality
+
+This is the PSNR for 20 kB a second, in a GOP of 4 s. It is of luma after a bilinear enlargement, with each row weighted by how much recorded heads see of it, and interpolated or extrapolated from two encodings.
+
+| Width | Church | Busker | Drive |
+|---|---|---|---|
+| 1,920 | 25.83 | 25.95 | 21.10 |
+| 1,344 | 25.72 | 26.30 | 22.89 |
+| 960 | 25.02 | 26.11 | 24.20 |
+| 768 | 24.40 | 25.77 | 24.35 |
+| 576 | 23.41 | 25.09 | 24.20 |
+| **1,344, sharpened** | **25.92** | **26.50** | 22.75 |
+| **960, sharpened** | 25.40 | 26.34 | 24.02 |
+| **768, sharpened** | 24.72 | 25.93 | **24.49** |
+
+A bilinear enlargement blurs, and the picture that comes nearest after it is a sharpened one. That gains 0.2 to 0.4 dB, or about a tenth of the bytes, but little or nothing on the drive. The rival is enlarged bicubically, and by much less, so it was not given this.
+These were each tried at 960 pixels. None is worth its place.
+
+| Change | dB, the mean of the three |
+|---|---|
+| Groups of 10 frames, and of 3, in place of 6 | -0.01 and -0.08 |
+| A look-ahead of the whole GOP | 0.00 |
+| A stronger `mbtree` (`qcomp=0.4`) | 0.00 |
+| Adaptive quantizers | 0.00 |
+| `subme=10`, `umh` and all partitions | +0.08 |
+| `medium` in place of `slow` | -0.06 |
+| Deblocking of -1 and +1 | 0.00 and -0.01 |
+| A temporal filter first (`hqdn3d`) | +0.01 |
+| Sharpening by 1.3 in place of 0.8 | -0.23 |
+
+Half the frame rate was not tried: all frames that nothing refers to take a tenth of the bytes, or a third on the drive. Nor were GOPs of 8 s, whose sound alone is more than a join may wait for. Fewer bytes for the poles is a setting that the rival could use with far more effect.
+
+### Poorer
+
+The ledger had promised 7 to 8% of the link for half the picture's bytes. That holds for the mean, but the worst seconds get less of it, since they are the ones that show some base layer. These are edited tables, with 2.6 dB less for each factor of e.
+
+| The picture's bytes | Church, recorded heads, 960 frames a second | Busker, concert heads, 960 frames a second | Busker, recorded heads, any decoder | `mean_db` of all three | Worst 1% of frames of all three |
+|---|---|---|---|---|---|
+| As they were: 20 and 39 kB a second | 36.42 | 37.90 | 37.81 | 39.01 | 35.35 |
+| Half | 36.46 | 38.01 | 38.16 | 39.33 | 35.04 |
+| A quarter | 36.21 | 37.93 | 38.32 | 39.43 | 34.43 |
+| Half, at no loss of quality | 36.63 | 38.18 | 38.32 | 39.41 | 35.59 |
+
+So the best size is 10 to 20 kB a second in both films, although it gives them different qualities. That is to be expected: a factor of two in bytes buys about the same dB in any film, and costs the same link only if the bytes are the same. The rule of one quality, from a lone second, became a rate.
+
+It also lets a GOP of 4 s fit in 170 kB with its sound, which [ends the late starts](bugs/mid-gop-start-is-late.md). The price is the picture while registrars are down, which is 1.7 dB poorer on the busker and 3.1 on the drive. `--base-kbps` buys it back.
+
+Trials with the preset `faster` would have halved their time, but gave a noisy film a third of the rate that was asked for.
+
+## The ladder
+
+The guess was that a poorer base layer wants a cheaper level 1, for tiles at the rim. The opposite holds: level 1 fills 3 to 5% of the view, and levels do more near the middle of what is bought. A level's place is given on the earlier ladder, whose steps were a factor of 1.8. These are `worst5_db`.
+
+| Levels 1 to 4 | About half the link, the mean of four runs | The whole link | 2.2 times the link |
+|---|---|---|---|
+| 1, 2, 3, and halfway to the top | 37.32 | 41.52 | 45.22 |
+| 1.3, 2.15, 3, 4 | 37.42 | 41.72 | 44.95 |
+| 1.4, 2.4, 3.4, 4.6 | 37.38 | 41.93 | 45.50 |
+| 1.3, 2.15, 3, 4.3, lower at the poles and higher at the equator | 37.45 | 41.68 | 45.48 |
+
+In other runs, levels at 0.5, 1.7, 2.5 and 3.3 lost 0.09 dB against 1.3, 2.1, 2.8 and 3.6. Levels 1 to 3 are now at 1.3, 2.1 and 3, and level 4 stays halfway.
+
+## x264
+
+The method is that of [the earlier search](b-frames-in-turns.md#the-encoder). x264's *zones* can set the effort for single frames, and a row's frames have known types. Times are against the first row, on a busy machine, and vary by a tenth.
+
+| `subme` of key frames | Of P frames | Of B frames that others refer to | Of the rest | Bytes | Time |
+|---|---|---|---|---|---|
+| 8 | 8 | 8 | 8 | | 1 |
+| 10 | 8 | 8 | 8 | -0.7% | 0.99 |
+| 10 | 10 | 8 | 8 | -1.8% | 1.07 |
+| **10** | **8** | **8** | **2** | **+0.5%** | **0.85** |
+| 10 | 8 | 2 | 2 | +2.1% | 0.80 |
+| 10 | 8 | 6 | 6 | +3.6% | 0.93 |
+
+The row in bold pays for `publish`'s time. In whole films it took 0.4% fewer bytes on the church, 0.7% more on the busker and 3.5% more on the drive. The rival keeps `slow`, which is 8 throughout with five references, so on balance it still has the better search.
+
+| Change | Bytes at equal PSNR |
+|---|---|
+| A key frame with 1.3 and 0.8 times its bytes | 0.0 and +0.3% |
+| The last nine frames with 0.8 and 1.2 times theirs | +0.4 and +0.6% |
+| Flat matrices of 13 and 19 in place of 16, which shift the quantizer against the encoder's lambda: key frames | +1.7 and -0.2% |
+| The same for other frames | +1.2 and +0.2% |
+| x264's noise reduction | +0.3% |
+| A key frame that is the mean of the frames that stay like it | -0.8%, and -3.5% on the church at 12 kB. Not built: x264's PSNR would no longer be against the film |
+| The quick levels with `subme=6` and a trellis for key frames | -2.9%, for about 6% more time. Not taken, since a full site hardly sells them |
+
+## Narrower tiles
+
+The rival chooses its width, and takes 4,800 or 6,720 pixels of an 8K film. Our sharp levels all have the film's width, so that any decoder can take any tile. This is how many times fewer bytes the best width from 320 down to 192 pixels would need, for tiles of 320. The column for 8 kB is half a share at 4K, and that for 2.5 kB stands for it at 8K.
+
+| | 8 kB | 4.5 kB | 2.5 kB | 2.5 kB, in a corner of a gray picture of full size |
+|---|---|---|---|---|
+| Church | 1.00 | 1.01 | 1.06 | 1.00 |
+| Busker | 1.04 | 1.11 | 1.18 | 1.05 |
+| Band | 1.00 | 1.04 | 1.21 | 1.10 |
+| Drive | 1.00 | 1.20 | 1.05 | 0.92 |
+
+The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosing for each tile adds at most 3%. The last column would keep one size for the decoders, and loses most of the gain. So there is little in it at 4K, and about a tenth of the sharp bytes at 8K. That needs a player whose decoders change size with what it buys.
+
+## Left
+
+| | Link saved | Work |
+|---|---|---|
+| Narrower low levels, at 8K | About 8% there | The player's plan of decoders |
+| Leaving out the digests of a proof that the player has seen | 1.4%, computed | The protocol, and state at both ends |
+| Leaving out the frames' headers, for the player to write | 1.3%, computed | The format. Every client would have to write H.264 headers |
