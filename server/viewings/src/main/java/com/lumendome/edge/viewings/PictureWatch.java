@@ -12,14 +12,8 @@ import java.util.TreeMap;
 
 /** Reads from one stay's bids which parts of the show were played, and what limited the picture. */
 final class PictureWatch {
-  /** A site leaves part of a viewer's link free, and cannot fill it between segments. */
-  private static final double FULL_LINK = 0.6;
-
   /** A forecast leaves out a little of the view. Only decoders make it leave out more. */
   private static final double WHOLE_VIEW = 0.8;
-
-  /** Longer than a segment, whose tiles come in a rush. */
-  private static final double RATE_MEMORY_US = 2e6;
 
   /** Bids may bunch on their way, but a playhead that gains more than this has skipped. */
   private static final int SLACK_MS = 2_000;
@@ -28,21 +22,17 @@ final class PictureWatch {
   private ViewingTally earlier = ViewingTally.NOTHING;
   private Playhead last;
   private long lastUs;
-  private long lastBytes;
-  private double recentBytes;
   private int fromMs;
 
-  PictureWatch(Playhead first, long writtenBytes, long nowUs) {
+  PictureWatch(Playhead first, long nowUs) {
     last = first;
     lastUs = nowUs;
-    lastBytes = writtenBytes;
     fromMs = first.positionMs();
   }
 
-  void follow(Bid bid, long writtenBytes, PictureLimit ofSite, long nowUs) {
+  void follow(Bid bid, PictureLimit ofSite, long nowUs) {
     Playhead next = bid.playhead();
     long sinceUs = nowUs - lastUs;
-    recentBytes = recentBytes * Math.exp(-sinceUs / RATE_MEMORY_US) + (writtenBytes - lastBytes);
     int movedMs = next.positionMs() - last.positionMs();
     if (next.epoch() != last.epoch() || movedMs < 0 || movedMs > sinceUs / 1_000 + SLACK_MS) {
       earlier = take();
@@ -52,7 +42,6 @@ final class PictureWatch {
     }
     last = next;
     lastUs = nowUs;
-    lastBytes = writtenBytes;
   }
 
   /** What has happened since the last call. */
@@ -77,10 +66,6 @@ final class PictureWatch {
     }
     if (!bid.windows().isEmpty() && bid.windows().getFirst().totalShare() < WHOLE_VIEW) {
       return PictureLimit.DECODERS;
-    }
-    int linkRate = bid.link().bytesPerSecond();
-    if (linkRate > 0 && recentBytes * 1e6 / RATE_MEMORY_US >= FULL_LINK * linkRate) {
-      return PictureLimit.LINK;
     }
     return ofSite == PictureLimit.NONE && bid.maxLevel() < Grid.TOP_LEVEL
         ? PictureLimit.DECODERS

@@ -186,7 +186,7 @@ public final class ViewingTap {
 
   private void begin(Hello hello) {
     judge = new StallJudge(viewings.insight(), show, hello, clockUs.getAsLong());
-    picture = new PictureWatch(hello.playhead(), written.getAsLong(), clockUs.getAsLong());
+    picture = new PictureWatch(hello.playhead(), clockUs.getAsLong());
     stay = hello.can(Ability.STANDBY) ? null : new Stay(hello, clockUs.getAsLong());
   }
 
@@ -194,7 +194,7 @@ public final class ViewingTap {
     now.bid = bid;
     long nowUs = clockUs.getAsLong();
     judge.bid(bid, written.getAsLong(), nowUs);
-    picture.follow(bid, written.getAsLong(), limit.get(), nowUs);
+    picture.follow(bid, limit.get(), nowUs);
     if (now.watch == null) {
       if (now.hello.need() != Hello.Need.NEWCOMER) {
         viewings.countRescue();

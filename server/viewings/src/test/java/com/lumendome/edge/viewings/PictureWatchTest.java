@@ -32,7 +32,6 @@ class PictureWatchTest {
   private static final LinkReport LINK = new LinkReport(1_000_000, 20, 0);
 
   private long nowUs;
-  private long written;
   private int epoch;
   private int positionMs;
   private int reports;
@@ -42,21 +41,20 @@ class PictureWatchTest {
 
   @ParameterizedTest
   @CsvSource({
-    "NONE, 0.1, 1, 5, ''",
-    "PRICE, 0.1, 1, 5, price",
-    "SOURCES, 0.1, 1, 5, sources",
-    "PRICE, 0.8, 1, 5, link",
-    "CPU, 0.8, 1, 5, cpu",
-    "SEAT, 0.8, 0.5, 5, seat",
-    "PRICE, 0.1, 0.5, 5, decoders",
-    "NONE, 0.1, 1, 3, decoders",
-    "PRICE, 0.1, 1, 3, price"
+    "NONE, 1, 5, ''",
+    "PRICE, 1, 5, price",
+    "SOURCES, 1, 5, sources",
+    "LINK, 1, 5, link",
+    "CPU, 1, 5, cpu",
+    "SEAT, 0.5, 5, seat",
+    "LINK, 0.5, 5, decoders",
+    "NONE, 1, 3, decoders",
+    "PRICE, 1, 3, price"
   })
   void theTimePlayedGoesToWhatLimitsThePicture(
-      PictureLimit limit, double linkShare, float viewShare, int maxLevel, String cause) {
-    written = (long) (2e6 * linkShare);
+      PictureLimit limit, float viewShare, int maxLevel, String cause) {
     ofSite = limit;
-    play(20, linkShare, viewShare, maxLevel);
+    play(20, viewShare, maxLevel);
 
     assertThat(record().blurredMs()).isEqualTo(cause.isEmpty() ? Map.of() : Map.of(cause, 20_000L));
     assertThat(site.totals().blurredSeconds())
@@ -66,16 +64,16 @@ class PictureWatchTest {
   @Test
   void aViewingHasThePartsAndTheBlurOfAllItsSitesAndNoneThatItSkipped() {
     ofSite = PictureLimit.PRICE;
-    play(10, 0, 1, 5);
+    play(10, 1, 5);
     seek(100);
-    play(10, 0, 1, 5);
+    play(10, 1, 5);
     ViewingRecord first = record();
     site = open("s2");
     tap = connect();
-    play(5, 0, 1, 5);
+    play(5, 1, 5);
     ofSite = PictureLimit.SEAT;
     seek(4);
-    play(8, 0, 1, 5);
+    play(8, 1, 5);
     byte[] second = Json.write(record());
 
     ViewingRecord whole =
@@ -87,10 +85,10 @@ class PictureWatchTest {
 
   @Test
   void endlessSeekingKeepsARecordShortAndItsLongestPart() {
-    play(30, 0, 1, 5);
+    play(30, 1, 5);
     for (int n = 1; n <= 500; n++) {
       seek(100 * n);
-      play(2, 0, 1, 5);
+      play(2, 1, 5);
     }
 
     assertThat(record().played()).hasSize(64).startsWith(new Part(0, 30));
@@ -109,18 +107,16 @@ class PictureWatchTest {
     Hello hello =
         new Hello(1, 1, Hello.Need.NEWCOMER, 10, playhead(), LINK, Set.of(Ability.REPORT));
     ViewingTap opened = site.tap("ann", Digest.ZERO, hello);
-    opened.countBytesWith(() -> written);
     opened.explainBlurWith(() -> ofSite);
     return opened;
   }
 
-  private void play(int seconds, double linkShare, float viewShare, int maxLevel) {
+  private void play(int seconds, float viewShare, int maxLevel) {
     float[] shares = new float[Grid.TILES];
     shares[30] = viewShare;
     for (int step = 0; step < 2 * seconds; step++) {
       nowUs += 500_000;
       positionMs += 500;
-      written += (long) (linkShare * LINK.bytesPerSecond() / 2);
       List<Window> windows = List.of(Window.of(positionMs, 500, shares));
       tap.received(new Bid(1, false, playhead(), LINK, maxLevel, Pose.FRONT, windows));
     }

@@ -80,6 +80,12 @@ public final class ViewerPath {
   /** Its reserve grows slowly from then on, so as not to take the place of all sharp tiles. */
   private static final double SLOW_GROWTH = 0.5;
 
+  /** A site leaves part of a viewer's link free, and cannot fill it between segments. */
+  private static final double FULL_SHARE = 0.5;
+
+  /** Longer than a segment, whose tiles come in a rush. */
+  private static final double USE_MEMORY_US = 2e6;
+
   final NetworkRate.Flow flow = new NetworkRate.Flow();
 
   private final TickLength tick;
@@ -90,6 +96,7 @@ public final class ViewerPath {
   private double bytesPerSecond;
   private double queuedBytes;
   private long sentBytes;
+  private double recentBytes;
   private long resentBytes;
   private long atUs;
   private @Nullable TcpState lastReading;
@@ -205,6 +212,7 @@ public final class ViewerPath {
   void sent(int bytes) {
     sentBytes += bytes;
     queuedBytes += bytes;
+    recentBytes += bytes;
   }
 
   /** For bytes that were counted as sent, and never left. */
@@ -289,6 +297,12 @@ public final class ViewerPath {
     return bytesPerSecond;
   }
 
+  /** Whether it has lately been sent most of what it has ever shown that it carries. */
+  public boolean isFull() {
+    double rate = tcp == null ? bytesPerSecond : Math.min(bytesPerSecond, shownBytesPerSecond);
+    return recentBytes * 1e6 / USE_MEMORY_US >= FULL_SHARE * rate;
+  }
+
   /** How much sooner to send sharp tiles, since the path may drop out again. */
   public long marginUs() {
     return Math.clamp(
@@ -352,6 +366,7 @@ public final class ViewerPath {
 
   private void drain(long nowUs) {
     queuedBytes = Math.max(0, queuedBytes - bytesPerSecond * (nowUs - atUs) / 1e6);
+    recentBytes = follow(recentBytes, 0, (nowUs - atUs) / USE_MEMORY_US);
     atUs = nowUs;
   }
 

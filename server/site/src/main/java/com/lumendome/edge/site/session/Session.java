@@ -332,7 +332,11 @@ public final class Session {
 
   /** Takes what limits all of the site's viewers, for this one's record. */
   public void limitedBy(PictureLimit ofSite) {
-    link.limitedBy(standing != Standing.SEATED || place.baseOnly ? PictureLimit.SEAT : ofSite);
+    if (standing != Standing.SEATED || place.baseOnly) {
+      link.limitedBy(PictureLimit.SEAT);
+    } else {
+      link.limitedBy(ofSite != PictureLimit.CPU && path.isFull() ? PictureLimit.LINK : ofSite);
+    }
   }
 
   /** Has the next tick send the viewer a burst, ahead of those that only carry media. */
