@@ -327,6 +327,15 @@ public final class Node implements AutoCloseable {
     }
   }
 
+  /** It may block. A node whose check fails is not. */
+  public boolean isReady() {
+    try {
+      return problem().isEmpty();
+    } catch (Exception unanswered) {
+      return false;
+    }
+  }
+
   private Response readiness() throws Exception {
     return problem().map(why -> Response.text(503, why)).orElse(Response.text("ready"));
   }

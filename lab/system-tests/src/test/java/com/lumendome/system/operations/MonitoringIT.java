@@ -9,6 +9,8 @@ import com.lumendome.config.Member;
 import com.lumendome.edge.viewings.archive.RecordedStall;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.host.Json;
+import com.lumendome.keys.Keys;
+import com.lumendome.keys.Tls;
 import com.lumendome.media.Pose;
 import com.lumendome.player.PlaybackState;
 import com.lumendome.player.headset.HeadsetPlayer;
@@ -19,15 +21,21 @@ import com.lumendome.system.cluster.LiveCluster;
 import com.lumendome.system.cluster.Prometheus;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -98,7 +106,9 @@ class MonitoringIT {
               Math.abs(stalledS() * 1e6 - ann.stats().stalledUs() - bob.stats().stalledUs())
                   < 5_000);
       assertHelp(metrics("s1"));
+      await().until(() -> balancerHears("s1") == 200);
       lumen(0, "drain", "s1");
+      await().until(() -> balancerHears("s1") == 503);
       play(both, () -> recordedAt("s2") == 2);
     }
 
@@ -176,8 +186,13 @@ class MonitoringIT {
       cluster.kill("traces1");
       await().until(() -> ofNodes(prometheus), List::isEmpty);
 
-      cluster.freeze("registrar1");
-      cluster.freeze("registrar2");
+      try (HeadsetPlayer ed = watching("ed")) {
+        play(List.of(ed), () -> ed.stats().positionUs() > 0);
+        cluster.freeze("registrar1");
+        cluster.freeze("registrar2");
+        long frozenAtUs = ed.stats().positionUs();
+        play(List.of(ed), () -> ed.stats().positionUs() > frozenAtUs + 6_000_000);
+      }
       await()
           .until(() -> prometheus.instances("lumen_part_failing{role='edge'} == 1").contains("s1"));
       await().until(() -> prometheus.instances("lumen_node_problem == 1").contains("registrar3"));
@@ -186,6 +201,7 @@ class MonitoringIT {
       cluster.kill("registrar2");
       await().until(() -> prometheus.instances("lumen_control_leads == 1").size() == 1);
     }
+    await().until(() -> lumen(0, "viewings", "--viewer", "ed").contains(" seat ("));
   }
 
   /** Not those of the viewers that came before, nor of a machine that other tests keep busy. */
@@ -241,6 +257,18 @@ class MonitoringIT {
 
       assertThat(ended("cy", "superseded").playedMs()).isEqualTo(cy.stats().positionUs() / 1_000);
       assertThat(ended("di", "bad_ticket").sn()).isGreaterThan(reportsBefore);
+    }
+  }
+
+  private static int balancerHears(String site) throws Exception {
+    SSLContext trust =
+        Tls.operatorClient(
+            new Keys(file.settings().keys()).authorities(), file.members(), Optional.empty());
+    try (HttpClient http = HttpClient.newBuilder().sslContext(trust).build()) {
+      URI ready = URI.create("https://" + file.site(site).viewerAddress() + "/ready");
+      return http.send(
+              HttpRequest.newBuilder(ready).HEAD().build(), HttpResponse.BodyHandlers.discarding())
+          .statusCode();
     }
   }
 

@@ -12,6 +12,7 @@ import com.lumendome.edge.cache.StoreSources;
 import com.lumendome.edge.cache.machine.port.FeedingFleet;
 import com.lumendome.edge.server.feeding.FeedingWire;
 import com.lumendome.edge.server.monitoring.CacheHealth;
+import com.lumendome.edge.server.monitoring.RecentReadiness;
 import com.lumendome.edge.server.monitoring.SiteHealth;
 import com.lumendome.edge.server.monitoring.SteeringReporter;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
@@ -173,6 +174,7 @@ public final class EdgeServer {
                 tickets,
                 ViewerLimits.standard(config.usualShow(), config.capacity()),
                 meters));
+    port.readyWhile(node.own(new RecentReadiness(node))::isReady);
     shards.runOn(port.servingThreads());
     port.onServingThreads(driver.serving::includeThisThread);
     TickPriority priority =

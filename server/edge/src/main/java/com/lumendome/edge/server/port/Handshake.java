@@ -50,6 +50,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -74,7 +75,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       ViewerLimits limits,
       ViewerMeters meters,
       HandshakeLimit doorway,
-      List<EventLoop> serving) {}
+      List<EventLoop> serving,
+      BooleanSupplier ready) {}
 
   private final Shared port;
   private final long queuedUs;
@@ -97,6 +99,14 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
     QueryStringDecoder target = new QueryStringDecoder(request.uri());
     if (request.decoderResult().isFailure()) {
       answer(channel, BAD_REQUEST, "the request is malformed or too long");
+    } else if (target.rawPath().equals("/ready")) {
+      // Anybody may ask, so it gives no reason.
+      send(
+          channel,
+          port.ready.getAsBoolean()
+              ? HttpResponseStatus.OK
+              : HttpResponseStatus.SERVICE_UNAVAILABLE,
+          new AboutDesk.Page("text/plain", new byte[0]));
     } else if (target.rawPath().startsWith(AboutDesk.PATH)
         && request.method().equals(HttpMethod.GET)) {
       Thread.startVirtualThread(() -> answerAbout(channel, target));

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ public final class ViewerPort implements AutoCloseable {
   private final EventLoopGroup handshaking;
   private final EventLoopGroup serving;
   private final Channel listener;
+  private volatile BooleanSupplier ready = () -> false;
   private volatile PortRule rule = PortRule.OPEN;
 
   public ViewerPort(
@@ -53,7 +55,13 @@ public final class ViewerPort implements AutoCloseable {
     serving = group("viewers", threads, EpollIoHandler.newFactory(0, lobby.outbox().naps));
     Handshake.Shared shared =
         new Handshake.Shared(
-            lobby, tickets, limits, meters, new HandshakeLimit(limits, meters), servingThreads());
+            lobby,
+            tickets,
+            limits,
+            meters,
+            new HandshakeLimit(limits, meters),
+            servingThreads(),
+            () -> ready.getAsBoolean());
     ChannelFuture bound =
         new ServerBootstrap()
             .group(handshaking)
@@ -93,6 +101,11 @@ public final class ViewerPort implements AutoCloseable {
   /** Runs a task once on each thread that serves viewers. */
   public void onServingThreads(Runnable task) {
     serving.forEach(loop -> loop.execute(task));
+  }
+
+  /** What a balancer's health check is told. It must not block. */
+  public void readyWhile(BooleanSupplier check) {
+    ready = check;
   }
 
   /** Any one thread may call it. */

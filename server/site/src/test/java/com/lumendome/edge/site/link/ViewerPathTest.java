@@ -41,6 +41,28 @@ class ViewerPathTest {
   }
 
   @Test
+  void aPathIsFullByWhatItHasCarriedWhateverThePlayerReports() {
+    path = new ViewerPath(Bitrates.FULL_SIZE, new TickLength(10), nowUs);
+    path.report(new LinkReport(250_000_000, 40, 0), nowUs);
+    deliveryRate = 400_000;
+
+    sendSteadily(2_500);
+    assertThat(path.isFull()).isFalse();
+    sendSteadily(8_000);
+    assertThat(path.isFull()).isTrue();
+    sendSteadily(2_500);
+    assertThat(path.isFull()).isFalse();
+  }
+
+  private void sendSteadily(int bytesATick) {
+    for (int i = 0; i < 200; i++) {
+      send(bytesATick);
+      pendingBytes = 0;
+      tick();
+    }
+  }
+
+  @Test
   void aSmallWindowOverrulesThePlayer() {
     windowBytes = 8_000;
     ticks(80);
