@@ -36,6 +36,7 @@
     <module>server/site</module>
     <module>server/cache</module>
     <module>server/viewings</module>
+    <module>server/storefront</module>
     <module>server/edge</module>
     <module>server/dashboard</module>
     <module>server/commands</module>

@@ -19,6 +19,7 @@ the fix, what was tried in vain, and its test.
 | [Tickets](tickets.md) | Passes in place of renewal, the selling origin's clock, and serials for revocations |
 | [Causes of blur](blur-causes.md) | The site notes what limits each viewer; the player's word on its link is no use |
 | [One alert a fault](one-alert-a-fault.md) | Silence only what follows from another node's silence |
+| [The storefront](storefront.md) | Origins gather refunds and reports, and keep no copy |
 | [Object storage](object-store.md) | Origins serve from a bucket, and an ordinary cache fans a showing out |
 | [Sale by commit](sale-by-commit.md) | Only a commit puts a show on sale, and a request travels in the show's own folder |
 | [Warming from the log](warming-from-the-log.md) | Pins follow from the orders alone, and a show is whole by its extents' own lengths |

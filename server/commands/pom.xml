@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>com.lumendome</groupId>
+      <artifactId>lumen-storefront</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
       <artifactId>lumen-edge</artifactId>
       <version>${project.version}</version>
     </dependency>

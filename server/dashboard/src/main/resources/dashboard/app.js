@@ -5,12 +5,14 @@ import { showEvents } from './events.js';
 import { addSiteFill } from './fill.js';
 import { onSelect, showSites } from './fleet.js';
 import { showHeader } from './header.js';
+import { offerHeatMaps } from './heat.js';
 import { showNeighborhood } from './neighborhood.js';
 import { showSite } from './site.js';
 
 const PERIOD_MS = 500;
 const MOST_SITES_A_SECOND = 1200;
 const TIMEOUT_MS = 3000;
+const REPORT_TIMEOUT_MS = 30000;
 let timer;
 let latestRequest = 0;
 let key = kept();
@@ -50,13 +52,12 @@ function askForKey(refused) {
   byId('refused').hidden = !refused;
 }
 
+const ask = (path, timeoutMs) => fetch(path, { headers: { authorization: `Bearer ${encodeURIComponent(key)}` }, signal: AbortSignal.timeout(timeoutMs) });
+
 /** Resolves to the fleet, or else to an HTTP status, which is 0 if there was no answer. */
 async function fetchFleet() {
   try {
-    const response = await fetch(`api/fleet${location.search}`, {
-      headers: { authorization: `Bearer ${encodeURIComponent(key)}` },
-      signal: AbortSignal.timeout(TIMEOUT_MS),
-    });
+    const response = await ask(`api/fleet${location.search}`, TIMEOUT_MS);
     return response.ok ? { fleet: await response.json() } : { status: response.status };
   } catch {
     return { status: 0 };
@@ -109,6 +110,8 @@ onSelect(site => {
 });
 
 byId('to-fleet').addEventListener('click', () => byId('fleet').scrollIntoView());
+
+offerHeatMaps(path => ask(path, REPORT_TIMEOUT_MS));
 
 function start() {
   takeKey();

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
 import com.lumendome.host.files.Gzip;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
@@ -62,6 +64,11 @@ final class DashboardPages implements HttpHandler {
       if (!exchange.getRequestMethod().equals("GET")) {
         headers.set("allow", "GET");
         exchange.sendResponseHeaders(405, -1);
+      } else if (path.startsWith("/api/") && !isAdmitted(exchange)) {
+        headers.set("www-authenticate", "Bearer");
+        refuse(exchange, 401, "the credential is missing or wrong");
+      } else if (path.equals("/api/heat")) {
+        sendHeat(exchange);
       } else if (path.equals("/api/fleet")) {
         sendFleet(exchange);
       } else if (VIEWER.equals(path + "/")) {
@@ -83,18 +90,36 @@ final class DashboardPages implements HttpHandler {
     exchange.sendResponseHeaders(308, -1);
   }
 
-  private void sendFleet(HttpExchange exchange) throws IOException {
+  private boolean isAdmitted(HttpExchange exchange) {
     String given = exchange.getRequestHeaders().getFirst("authorization");
-    if (given == null || !watcher.credential().admits(given.replaceFirst("(?i)^Bearer +", ""))) {
-      exchange.getResponseHeaders().set("www-authenticate", "Bearer");
-      refuse(exchange, 401, "the credential is missing or wrong");
+    return given != null && watcher.credential().admits(given.replaceFirst("(?i)^Bearer +", ""));
+  }
+
+  private static String parameter(HttpExchange exchange, String name) {
+    return new QueryStringDecoder(exchange.getRequestURI())
+        .parameters()
+        .getOrDefault(name, List.of(""))
+        .getFirst();
+  }
+
+  private void sendHeat(HttpExchange exchange) throws IOException {
+    byte[] json;
+    try {
+      json =
+          watcher.askOrigins(
+              "/v1/shows/%s/heat?from_s=%s"
+                  .formatted(
+                      OperatorClient.escape(parameter(exchange, "show")),
+                      OperatorClient.escape(parameter(exchange, "from_s"))));
+    } catch (IOException | HttpError e) {
+      refuse(exchange, 502, String.valueOf(e.getMessage()));
       return;
     }
-    List<String> site =
-        new QueryStringDecoder(exchange.getRequestURI())
-            .parameters()
-            .getOrDefault("site", List.of(""));
-    Optional<FleetView> view = watcher.fleet().view(site.getFirst());
+    send(exchange, 200, "application/json", choosesGzip(exchange) ? Gzip.pack(json) : json);
+  }
+
+  private void sendFleet(HttpExchange exchange) throws IOException {
+    Optional<FleetView> view = watcher.fleet().view(parameter(exchange, "site"));
     if (view.isEmpty()) {
       refuse(exchange, 404, "the cluster has no site or edge with that id");
       return;

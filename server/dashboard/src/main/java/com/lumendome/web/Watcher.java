@@ -9,6 +9,7 @@ import com.lumendome.host.files.Folders;
 import com.lumendome.keys.Keys;
 import com.lumendome.media.BadInputException;
 import com.lumendome.transport.client.OperatorClient;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class Watcher implements AutoCloseable {
   private static final Duration ANSWER_WAIT = Duration.ofMillis(150);
   private static final Duration REST = Duration.ofMillis(SiteHistory.PERIOD_MS).minus(ANSWER_WAIT);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(8);
   private static final Logger LOG = LoggerFactory.getLogger(Watcher.class);
 
   private final Path file;
@@ -53,8 +55,8 @@ final class Watcher implements AutoCloseable {
       return new Setup(cluster, Credential.in(keys), keys.authorities());
     }
 
-    OperatorClient client() {
-      return new OperatorClient(cluster, credential.operatorToken(), trusted, TIMEOUT);
+    OperatorClient client(Duration silence) {
+      return new OperatorClient(cluster, credential.operatorToken(), trusted, silence);
     }
   }
 
@@ -62,13 +64,29 @@ final class Watcher implements AutoCloseable {
     file = clusterFile;
     setup = Setup.of(withSites(cluster));
     fleet = new FleetState(setup.cluster);
-    client = setup.client();
+    client = setup.client(TIMEOUT);
     followMembers();
     thread.start();
   }
 
   FleetState fleet() {
     return fleet;
+  }
+
+  /** The answer of the first origin that can be reached. */
+  byte[] askOrigins(String target) throws IOException {
+    Setup now = setup;
+    IOException failure = new IOException("the cluster has no origin");
+    try (OperatorClient patient = now.client(REPORT_TIMEOUT)) {
+      for (Member origin : now.cluster.origins()) {
+        try {
+          return patient.call(origin.id(), "GET", target, new byte[0]);
+        } catch (IOException e) {
+          failure = e;
+        }
+      }
+    }
+    throw failure;
   }
 
   Credential credential() {
@@ -157,7 +175,7 @@ final class Watcher implements AutoCloseable {
             orElse(keys::authorities, setup.trusted, causes));
     if (!edited.equals(setup)) {
       client.close();
-      client = edited.client();
+      client = edited.client(TIMEOUT);
       setup = edited;
       followMembers();
     }

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -49,7 +50,7 @@ record KeyExport(Keys keys, Path target) {
         checkIsCopy(file, noted);
       }
     }
-    for (Privilege privilege : List.of(Privilege.METRICS, Privilege.TICKETS)) {
+    for (Privilege privilege : EnumSet.complementOf(EnumSet.of(Privilege.OPERATOR))) {
       Path name = Path.of(privilege.digestsFile());
       if (!needed.contains(name) && Files.exists(target.resolve(name))) {
         deleted.add(target.resolve(name));

@@ -36,6 +36,7 @@ import java.util.stream.Stream;
  * origin/s3.json                                     origins and publishers, if shows are in S3
  * operator/token, ca-key.pem                         the operator
  * operator/metrics-token, tickets-token              monitoring; the storefront
+ * operator/reports-token                             whoever reads reports
  * </pre>
  */
 public record Keys(Path folder) {

@@ -6,11 +6,14 @@ import java.util.Locale;
 public enum Privilege {
   OPERATOR("operator/token"),
 
-  /** Reading nodes' metrics and status. */
+  /** Reading nodes' metrics and status, and heat maps. None of them names a viewer. */
   METRICS("operator/metrics-token"),
 
-  /** Listing the shows, and issuing tickets. */
-  TICKETS("operator/tickets-token");
+  /** Listing the shows, and selling and refunding tickets. */
+  TICKETS("operator/tickets-token"),
+
+  /** Reading viewings and plays, and all that monitoring may. */
+  REPORTS("operator/reports-token");
 
   /** In the keys folder. */
   final String tokenFile;
@@ -28,7 +31,7 @@ public enum Privilege {
   }
 
   public boolean allows(Privilege needed) {
-    return this == OPERATOR || this == needed;
+    return this == OPERATOR || this == needed || (this == REPORTS && needed == METRICS);
   }
 
   @Override

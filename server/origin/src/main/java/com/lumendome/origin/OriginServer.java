@@ -143,14 +143,16 @@ public final class OriginServer {
   }
 
   /** Makes a node, which has not started yet, an origin of the shows in its folder. */
-  public static void install(Node node) {
-    install(node, new FolderStorage(node.dataFolder()));
+  public static NodeAccess install(Node node) {
+    return install(node, new FolderStorage(node.dataFolder()));
   }
 
-  public static void install(Node node, ShowStorage storage) {
+  public static NodeAccess install(Node node, ShowStorage storage) {
 
     CheckedFolders.prepare(ownFolder(node));
-    install(node, storage, NodeAccess.install(node));
+    NodeAccess access = NodeAccess.install(node);
+    install(node, storage, access);
+    return access;
   }
 
   private static Path ownFolder(Node node) {

@@ -26,6 +26,9 @@ import java.util.stream.Stream;
 
 /** Asks the origins and sites, for the operator, what they have from the control log. */
 public record AccessClient(ClusterFile cluster, OperatorClient client) {
+  /** A node waits up to 3 s for a change to reach it. */
+  public static final Duration SILENCE = Duration.ofSeconds(5);
+
   /**
    * How far a committed change has got among the origins and sites.
    *

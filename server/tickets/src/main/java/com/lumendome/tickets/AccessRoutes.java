@@ -63,7 +63,10 @@ public final class AccessRoutes {
     this.log = log;
     node.routes()
         .get(SUMMARY_PATH, Access.OPERATOR, _ -> summary(informed.getAsBoolean(), clocks))
-        .post(CONFIRM_PATH, Access.OPERATOR, request -> confirm(request.json(Commit.class)));
+        .post(
+            CONFIRM_PATH,
+            Access.ORIGIN_OR_OPERATOR,
+            request -> confirm(request.json(Commit.class)));
   }
 
   /** The function ends the connections, and counts them, by which a misspelt name shows. */

@@ -281,7 +281,7 @@ public final class Browser implements AutoCloseable {
   }
 
   /** Saves the window as {@code lab/system-tests/target/screenshots/NAME.png}. */
-  void screenshot(String name) throws IOException {
+  public void screenshot(String name) throws IOException {
     Path folder = Files.createDirectories(Path.of("target", "screenshots"));
     Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
   }

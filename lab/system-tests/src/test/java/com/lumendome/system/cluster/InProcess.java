@@ -10,6 +10,7 @@ import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.seats.RegistrarServer;
+import com.lumendome.storefront.StorefrontRoutes;
 import com.lumendome.traces.server.TraceServer;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -40,7 +41,7 @@ public final class InProcess {
       case TRACES -> TraceServer.start(node);
       case REGISTRAR -> RegistrarServer.start(node);
       case ORIGIN -> {
-        OriginServer.install(node);
+        StorefrontRoutes.install(node, OriginServer.install(node));
         node.start();
       }
     }

@@ -9,8 +9,6 @@ import com.lumendome.config.Member;
 import com.lumendome.edge.viewings.archive.RecordedStall;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.host.Json;
-import com.lumendome.keys.Keys;
-import com.lumendome.keys.Tls;
 import com.lumendome.media.Pose;
 import com.lumendome.player.PlaybackState;
 import com.lumendome.player.headset.HeadsetPlayer;
@@ -20,6 +18,9 @@ import com.lumendome.system.cluster.Launched;
 import com.lumendome.system.cluster.LiveCluster;
 import com.lumendome.system.cluster.Prometheus;
 import com.lumendome.transport.client.OperatorClient;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,7 +30,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -262,8 +262,12 @@ class MonitoringIT {
 
   private static int balancerHears(String site) throws Exception {
     SSLContext trust =
-        Tls.operatorClient(
-            new Keys(file.settings().keys()).authorities(), file.members(), Optional.empty());
+        ((JdkSslContext)
+                SslContextBuilder.forClient()
+                    .sslProvider(SslProvider.JDK)
+                    .trustManager(cluster.authority().toFile())
+                    .build())
+            .context();
     try (HttpClient http = HttpClient.newBuilder().sslContext(trust).build()) {
       URI ready = URI.create("https://" + file.site(site).viewerAddress() + "/ready");
       return http.send(

@@ -313,7 +313,9 @@ class WholeFilmTest {
             null,
             null,
             Map.of(),
-            List.of());
+            List.of(),
+            null,
+            null);
     Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(
         records.resolve(LocalDate.ofInstant(then, ZoneOffset.UTC) + "-000001.jsonl"),

@@ -7,7 +7,6 @@ import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.client.ControlClient;
-import com.lumendome.keys.Ticket;
 import com.lumendome.state.access.AccessChange;
 import com.lumendome.state.access.AccessState;
 import com.lumendome.state.access.RevocationKey;
@@ -25,17 +24,23 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "revoke",
-    description = "Ends the tickets that a viewer has so far, and any viewing under way.")
+    description =
+        "Ends the tickets that a viewer or an order has so far, and any viewing under way.")
 public final class RevokeCommand implements Callable<Integer> {
   @Mixin private ClusterArgument clusterFile;
   @Mixin private JsonOption output;
 
   @Option(
       names = "--viewer",
-      required = true,
       paramLabel = "NAME",
       description = "The name in its tickets, letter for letter.")
-  private String viewer;
+  private @Nullable String viewer;
+
+  @Option(
+      names = "--order",
+      paramLabel = "NUMBER",
+      description = "In place of a viewer: the tickets that were sold under this number.")
+  private @Nullable String order;
 
   @Option(
       names = "--show",
@@ -47,14 +52,12 @@ public final class RevokeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Ticket.checkViewer(viewer);
     ClusterFile cluster = clusterFile.readAloneOrLastGood();
     try (ControlClient log = new ControlClient(cluster)) {
-      List<String> keys =
-          show == null
-              ? List.of(RevocationKey.of(viewer))
-              : new CatalogueClient(log)
-                  .ids(show).stream().map(id -> RevocationKey.of(viewer, id)).toList();
+      List<String> keys = RevocationKey.allOf(order, viewer, show, new CatalogueClient(log)::ids);
+      if (order != null) {
+        log.requirePastGate("the revocation of an order");
+      }
       Outcome.Committed done = new AccessChange.Revocation(keys).proposeTo(log).join().orThrow();
       AccessClient.Delivery delivery =
           AccessClient.confirmEverywhere(
@@ -62,11 +65,12 @@ public final class RevokeCommand implements Callable<Integer> {
       int status =
           AccessReport.print(
               delivery,
-              "Revoked the tickets of '%s'%s. Logs say %s. Connections ended: %d."
+              "Revoked the tickets of %s%s. Logs say %s. Connections ended: %d."
                   .formatted(
-                      viewer,
+                      viewer == null ? "the order '" + order + "'" : "'" + viewer + "'",
                       show == null ? "" : " for " + show,
-                      RevocationKey.describe(RevocationKey.of(viewer)),
+                      RevocationKey.describe(
+                          viewer == null ? keys.getFirst() : RevocationKey.of(viewer)),
                       delivery.connectionsEnded()),
               spec.commandLine(),
               output);

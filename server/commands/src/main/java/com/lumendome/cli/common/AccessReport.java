@@ -1,5 +1,6 @@
 package com.lumendome.cli.common;
 
+import com.lumendome.tickets.AccessClient;
 import com.lumendome.tickets.AccessClient.Delivery;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -9,8 +10,7 @@ import picocli.CommandLine;
 
 /** Tells the operator how far a revocation or an unpublishing got. */
 public final class AccessReport {
-  /** A node waits up to 3 s for a change to reach it. */
-  public static final Duration TIMEOUT = Duration.ofSeconds(5);
+  public static final Duration TIMEOUT = AccessClient.SILENCE;
 
   private AccessReport() {}
 

@@ -5,6 +5,8 @@ import com.lumendome.config.Role;
 import com.lumendome.node.Node;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.s3.S3Storage;
+import com.lumendome.storefront.StorefrontRoutes;
+import com.lumendome.tickets.NodeAccess;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -17,13 +19,16 @@ public final class OriginCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     try (Node node = arguments.open(Role.ORIGIN)) {
-      node.cluster()
-          .settings()
-          .store()
-          .s3()
-          .ifPresentOrElse(
-              bucket -> OriginServer.install(node, node.own(S3Storage.quick(bucket, node.keys()))),
-              () -> OriginServer.install(node));
+      NodeAccess access =
+          node.cluster()
+              .settings()
+              .store()
+              .s3()
+              .map(
+                  bucket ->
+                      OriginServer.install(node, node.own(S3Storage.quick(bucket, node.keys()))))
+              .orElseGet(() -> OriginServer.install(node));
+      StorefrontRoutes.install(node, access);
       node.start();
       node.awaitStop();
     }

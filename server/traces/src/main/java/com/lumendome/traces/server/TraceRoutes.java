@@ -27,7 +27,10 @@ import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
+import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.ShowDelete;
+import com.lumendome.traces.wire.TraceCodec;
+import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
@@ -42,8 +45,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
@@ -64,12 +69,19 @@ final class TraceRoutes {
   private final Node node;
   private final TraceStore store;
   private final ControlLog log;
+  private final MapCallers callers;
   private final Supplier<Optional<String>> problem;
 
-  TraceRoutes(Node node, TraceStore store, ControlLog log, Supplier<Optional<String>> problem) {
+  TraceRoutes(
+      Node node,
+      TraceStore store,
+      ControlLog log,
+      MapCallers callers,
+      Supplier<Optional<String>> problem) {
     this.node = node;
     this.store = store;
     this.log = log;
+    this.callers = callers;
     this.problem = problem;
   }
 
@@ -83,6 +95,7 @@ final class TraceRoutes {
             TraceServer.ERASED_PATH,
             Access.OPERATOR,
             request -> Response.json(awaitErased(request)))
+        .get(TraceServer.MAPS_PATH + "{show}/{window}", Access.ORIGIN_OR_OPERATOR, this::maps)
         .post(TraceServer.DELETE_PATH, Access.OPERATOR, this::delete)
         .post(TraceServer.COUNT_PATH, Access.OPERATOR, this::count)
         .get(TraceServer.SHOW_LIST_PATH, Access.OPERATOR, this::listShows)
@@ -120,6 +133,24 @@ final class TraceRoutes {
               .encode());
     }
     return Response.bytes("application/octet-stream", body.toByteArray());
+  }
+
+  private Response maps(Request request) throws InterruptedException, ExecutionException {
+    MapWindow window =
+        new MapWindow(DeleteRequest.showId(request.path("show")), request.pathInt("window"));
+    awaitErased(request);
+    checkIntact();
+    CompletableFuture<List<byte[]>> maps = new CompletableFuture<>();
+    String caller = callers.enter(maps);
+    node.loop()
+        .execute(
+            nowUs ->
+                store.receive(caller, TraceCodec.encode(new MapQuery(window, 0, nowUs)), nowUs));
+    List<byte[]> built = maps.completeOnTimeout(List.of(), FOLLOW_US, TimeUnit.MICROSECONDS).get();
+    if (built.isEmpty()) {
+      throw new HttpError(503, problem.get().orElse("it is too busy to build these crowd maps"));
+    }
+    return Response.json(built);
   }
 
   private List<Entry> marked(List<Entry> page) {

@@ -49,6 +49,9 @@ public final class TraceServer implements PeerMachine {
   /** Gives the store's {@link ClockReading}, by which sites date their records. */
   public static final String CLOCK_PATH = "/v1/traces/clock";
 
+  /** Below it, a show's id and a window's number give that window's crowd maps, in base 64. */
+  public static final String MAPS_PATH = "/v1/traces/maps/";
+
   public static final String RESTORE_PATH = "/v1/traces/restore";
 
   public static final String RESTORE_LEFT_OUT_PATH = "/v1/traces/restore/left-out";
@@ -63,6 +66,7 @@ public final class TraceServer implements PeerMachine {
   private final Node node;
   private final RocksStorage storage;
   private final TraceStore store;
+  private final MapCallers callers;
   private final AgesFeed ages;
   private final ControlLog log;
   private final RestartWitness witness;
@@ -88,6 +92,7 @@ public final class TraceServer implements PeerMachine {
     this.witness = new RestartWitness(node.dataFolder());
     OldStoreWitness.spend(OldStoreWitness.HOME, node.dataFolder())
         .ifPresent(ProgressWitness.of(witness)::keep);
+    this.callers = new MapCallers(node.peers());
     this.store =
         new TraceStore(
             new StoreConfig(
@@ -101,7 +106,7 @@ public final class TraceServer implements PeerMachine {
             log,
             storage,
             ProgressWitness.of(witness),
-            node.peers(),
+            callers,
             node.own(
                 Executors.newSingleThreadExecutor(
                     Thread.ofPlatform().name("crowd-maps").daemon().factory())));
@@ -116,7 +121,7 @@ public final class TraceServer implements PeerMachine {
   public static void start(Node node) throws IOException {
     node.cluster().traceGroups().forEach(TraceServer::checkApart);
     TraceServer server = new TraceServer(node);
-    new TraceRoutes(node, server.store, server.log, server::problem).install();
+    new TraceRoutes(node, server.store, server.log, server.callers, server::problem).install();
     node.routes().get(CLOCK_PATH, Access.NODE, _ -> Response.json(server.readClocks()));
     server.useGroups(node.cluster());
     node.onChange(cluster -> node.loop().execute(_ -> server.useGroups(cluster)));

@@ -81,7 +81,7 @@ public final class OperatorClient implements AutoCloseable {
         timeout);
   }
 
-  /** For a node that has yet to start. It shows its certificate, and has no credential. */
+  /** For a node that blocks on its calls. It shows its certificate, and has no credential. */
   public static OperatorClient asNode(ClusterFile cluster, String id, Duration timeout) {
     Keys keys = new Keys(cluster.settings().keys());
     return new OperatorClient(

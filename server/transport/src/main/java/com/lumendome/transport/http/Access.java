@@ -12,6 +12,9 @@ public enum Access {
   OPERATOR(false, Privilege.OPERATOR),
   METRICS(false, Privilege.METRICS),
   TICKETS(false, Privilege.TICKETS),
+  REPORTS(false, Privilege.REPORTS),
+  /** What an origin asks on behalf of a storefront. */
+  ORIGIN_OR_OPERATOR(false, Privilege.OPERATOR),
   NODE(true, null),
   REGISTRAR(false, null),
   /** Any node, and also a trace store that has left the cluster file but has its certificate. */

@@ -1,5 +1,6 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallHistory;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -44,6 +45,7 @@ final class OpenViewing {
   private int positionMs;
   private int bytesPerSecond;
   private long bytes;
+  private Sale sale = Sale.PLAIN;
   private ViewingTally tally = ViewingTally.NOTHING;
   private ViewingRecord.@Nullable Trouble trouble;
   private int refusals;
@@ -209,7 +211,9 @@ final class OpenViewing {
         trouble,
         Objects.toString(key.sold(), null),
         tally.blurredMs(),
-        tally.played());
+        tally.played(),
+        sale.order().isEmpty() ? null : sale.order(),
+        sale.country().isEmpty() ? null : sale.country());
   }
 
   private void takeFrom(ViewingTap connected) {
@@ -219,6 +223,7 @@ final class OpenViewing {
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {
     connection = from;
+    sale = from.sale();
     ending = Ending.WATCHING;
     cause = null;
     positionMs = bid.playhead().positionMs();

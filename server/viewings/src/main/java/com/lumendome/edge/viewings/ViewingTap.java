@@ -1,6 +1,7 @@
 package com.lumendome.edge.viewings;
 
 import com.lumendome.edge.site.link.PictureLimit;
+import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallCause;
 import com.lumendome.edge.viewings.archive.Stretch;
@@ -45,7 +46,7 @@ public final class ViewingTap {
 
   private Digest show;
   private @Nullable Digest twinOf;
-  private @Nullable Digest firstCamera;
+  private Sale sale = Sale.PLAIN;
 
   private LongSupplier written = () -> 0;
   private long recordedBytes;
@@ -140,9 +141,13 @@ public final class ViewingTap {
     twinOf = sold;
   }
 
-  /** Call before any message, if its ticket has several cameras. They all make one viewing. */
-  public void recordUnder(Digest first) {
-    firstCamera = first;
+  /** Call before any message. A ticket's cameras all make one viewing, under the first. */
+  public void soldAs(Sale ofTicket) {
+    sale = ofTicket;
+  }
+
+  Sale sale() {
+    return sale;
   }
 
   public void fellBackTo(Digest sold) {
@@ -298,6 +303,7 @@ public final class ViewingTap {
   }
 
   private Viewings.Key key(@Nullable Long number) {
+    Digest firstCamera = sale.firstCamera().orElse(null);
     return firstCamera == null
         ? new Viewings.Key(viewer, show, twinOf, number)
         : new Viewings.Key(viewer, firstCamera, null, number);

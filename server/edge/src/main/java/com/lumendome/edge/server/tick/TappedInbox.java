@@ -30,7 +30,7 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
     ViewingTap tap = viewings.tap(viewer, show, hello);
     tap.explainBlurWith(link::limit);
     link.sold().ifPresent(tap::playsTwinOf);
-    link.sale().firstCamera().ifPresent(tap::recordUnder);
+    tap.soldAs(link.sale());
     return new Tapped(site.enter(link, viewer, show, hello, fence), tap);
   }
 

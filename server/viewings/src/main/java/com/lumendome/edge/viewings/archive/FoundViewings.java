@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BinaryOperator;
@@ -53,15 +54,26 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
    * sites that lie wholly outside it, so it then asks for those too.
    */
   public static FoundViewings ask(OperatorClient client, List<Member> sites, ViewingQuery query) {
+    return ask(client, sites, query, Integer.MAX_VALUE).orElseThrow();
+  }
+
+  /** The same, or empty if the sites have more lines than this, which it then does not read. */
+  public static Optional<FoundViewings> ask(
+      OperatorClient client, List<Member> sites, ViewingQuery query, int mostLines) {
     Map<Line, ViewingRecord> found = new ConcurrentHashMap<>();
     Set<String> answered = ConcurrentHashMap.newKeySet();
     List<String> failures =
-        new ArrayList<>(failures(sites, site -> answered.add(gather(client, site, query, found))));
+        new ArrayList<>(
+            failures(sites, site -> answered.add(gather(client, site, query, found, mostLines))));
     List<Member> left = sites.stream().filter(site -> answered.contains(site.id())).toList();
     for (ViewingQuery margin : query.marginsFor(found.values())) {
-      failures.addAll(failures(left, site -> gather(client, site, margin, found)));
+      failures.addAll(failures(left, site -> gather(client, site, margin, found, mostLines)));
     }
-    return new FoundViewings(join(found.values()).stream().filter(query::spans).toList(), failures);
+    return found.size() > mostLines
+        ? Optional.empty()
+        : Optional.of(
+            new FoundViewings(
+                join(found.values()).stream().filter(query::spans).toList(), failures));
   }
 
   /** With the answer for another show. */
@@ -105,11 +117,18 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
   }
 
   private static String gather(
-      OperatorClient client, String site, ViewingQuery query, Map<Line, ViewingRecord> found)
+      OperatorClient client,
+      String site,
+      ViewingQuery query,
+      Map<Line, ViewingRecord> found,
+      int mostLines)
       throws IOException {
+    if (found.size() > mostLines) {
+      return site;
+    }
     InputStream answer = client.open(site, "GET", query.target(), new byte[0]);
     try (BufferedReader lines = new BufferedReader(new InputStreamReader(answer, UTF_8))) {
-      for (String line; (line = lines.readLine()) != null; ) {
+      for (String line; found.size() <= mostLines && (line = lines.readLine()) != null; ) {
         ViewingRecord record = Json.read(line.getBytes(UTF_8), ViewingRecord.class);
         found.merge(new Line(Identity.of(record), site, record.came()), record, LATER);
       }

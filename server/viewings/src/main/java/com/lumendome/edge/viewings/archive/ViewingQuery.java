@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
 import com.lumendome.host.TypedInput;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Request;
 import java.time.Duration;
@@ -21,7 +23,7 @@ import java.util.stream.Stream;
  * @param show an id or a title; empty for all
  * @param sinceMs since 1970, as is {@code untilMs}
  */
-public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs) {
+public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs, Slice viewers) {
   /** A site may read all its records before it finds one. */
   public static final Duration TIMEOUT = Duration.ofSeconds(20);
 
@@ -29,12 +31,62 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
 
   private static final String UNTITLED = "\"title\":\"\"";
 
+  /** Some of all viewers, by the hash of their names. All lines of a viewing are in one slice. */
+  public record Slice(long from, long until) {
+    public static final Slice ALL = new Slice(0, 1L << 32);
+
+    public Slice {
+      if (from < 0 || from >= until || until > 1L << 32) {
+        throw new BadInputException("that is no page that an answer has named");
+      }
+    }
+
+    public static Slice parse(String text) {
+      String[] ends =
+          text.matches("[0-9]{1,10}-[0-9]{1,10}") ? text.split("-", -1) : new String[] {"0", "0"};
+      return new Slice(Long.parseLong(ends[0]), Long.parseLong(ends[1]));
+    }
+
+    /** Empty if it cannot be split. */
+    public Optional<Slice> firstQuarter() {
+      return until - from < 4
+          ? Optional.empty()
+          : Optional.of(new Slice(from, from + (until - from) / 4));
+    }
+
+    /** As wide as this one. */
+    public Optional<Slice> next() {
+      return until == ALL.until
+          ? Optional.empty()
+          : Optional.of(new Slice(until, Math.min(ALL.until, 2 * until - from)));
+    }
+
+    boolean has(String viewer) {
+      long hash = equals(ALL) ? 0 : Digest.of(viewer.getBytes(UTF_8)).word0() >>> 32;
+      return hash >= from && hash < until;
+    }
+
+    @Override
+    public String toString() {
+      return from + "-" + until;
+    }
+  }
+
+  public ViewingQuery(String viewer, String show, long sinceMs, long untilMs) {
+    this(viewer, show, sinceMs, untilMs, Slice.ALL);
+  }
+
+  public ViewingQuery among(Slice some) {
+    return new ViewingQuery(viewer, show, sinceMs, untilMs, some);
+  }
+
   public static ViewingQuery of(Request request) {
     return new ViewingQuery(
         request.query("viewer").orElse(""),
         request.query("show").orElse(""),
         timeMs(request, "since").orElse(0L),
-        timeMs(request, "until").orElse(Long.MAX_VALUE));
+        timeMs(request, "until").orElse(Long.MAX_VALUE),
+        request.query("page").filter(it -> !it.isEmpty()).map(Slice::parse).orElse(Slice.ALL));
   }
 
   /** Milliseconds since 1970, or a time. The plus of its offset comes as a space unless escaped. */
@@ -59,17 +111,21 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
     return PATH
         + ("?viewer=" + OperatorClient.escape(viewer))
         + ("&show=" + OperatorClient.escape(show))
-        + ("&since=" + sinceMs + "&until=" + untilMs);
+        + ("&since=" + sinceMs + "&until=" + untilMs + "&page=" + viewers);
   }
 
   public ViewingQuery forShow(String other) {
-    return new ViewingQuery(viewer, other, sinceMs, untilMs);
+    return new ViewingQuery(viewer, other, sinceMs, untilMs, viewers);
   }
 
   public boolean matches(ViewingRecord record) {
     return (viewer.isEmpty() || viewer.equals(record.viewer()))
-        && (show.isEmpty() || show.equalsIgnoreCase(record.cid()) || show.equals(record.title()))
-        && spans(record);
+        && (show.isEmpty()
+            || show.equalsIgnoreCase(record.cid())
+            || show.equalsIgnoreCase(record.sold())
+            || show.equals(record.title()))
+        && spans(record)
+        && viewers.has(record.viewer());
   }
 
   boolean spans(ViewingRecord record) {
@@ -84,8 +140,8 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
     long firstMs = lines.stream().mapToLong(ViewingRecord::started).min().orElseThrow();
     long lastMs = lines.stream().mapToLong(ViewingRecord::ts).max().orElseThrow();
     return Stream.of(
-            new ViewingQuery(viewer, show, firstMs - ViewingPieces.GAP_MS, sinceMs),
-            new ViewingQuery(viewer, show, untilMs, lastMs + ViewingPieces.GAP_MS))
+            new ViewingQuery(viewer, show, firstMs - ViewingPieces.GAP_MS, sinceMs, viewers),
+            new ViewingQuery(viewer, show, untilMs, lastMs + ViewingPieces.GAP_MS, viewers))
         .filter(margin -> margin.sinceMs < margin.untilMs)
         .toList();
   }

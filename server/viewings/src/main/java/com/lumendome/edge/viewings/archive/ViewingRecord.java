@@ -42,6 +42,8 @@ import org.jspecify.annotations.Nullable;
  * @param sold the show in the ticket, if {@code cid} is its twin. It and the rest are absent before
  *     release 0.7.0
  * @param blurredMs as in {@link ViewingTally}, and so is {@code played}
+ * @param order the shop's number in its ticket
+ * @param country of the viewer's address, if the site's table has countries
  */
 public record ViewingRecord(
     long ts,
@@ -74,7 +76,9 @@ public record ViewingRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
         Map<String, Long> blurredMs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
-        List<ViewingTally.Part> played) {
+        List<ViewingTally.Part> played,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String order,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String country) {
   public static final String FIRST = "first";
   public static final String LATER = "later";
 
@@ -110,7 +114,7 @@ public record ViewingRecord(
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
         qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble,
-        sold, blurredMs, played);
+        sold, blurredMs, played, order, country);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
@@ -150,7 +154,9 @@ public record ViewingRecord(
         trouble,
         sold,
         tally.blurredMs(),
-        tally.played());
+        tally.played(),
+        order,
+        country);
   }
 
   /** Null if none of them has a count. */
@@ -198,6 +204,8 @@ public record ViewingRecord(
         trouble,
         sold,
         tally.blurredMs(),
-        tally.played());
+        tally.played(),
+        order,
+        country);
   }
 }

@@ -84,6 +84,8 @@ class FoundViewingsTest {
         null,
         null,
         Map.of(),
-        List.of());
+        List.of(),
+        null,
+        null);
   }
 }

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.lumendome</groupId>
+    <artifactId>lumen-parent</artifactId>
+    <version>0.7.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>lumen-storefront</artifactId>
+  <description>What origins do for a shop beside selling: refunds and reports.</description>
+  <dependencies>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-origin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-viewings</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,43 @@
+package com.lumendome.storefront;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.control.ControlLog;
+import com.lumendome.node.Node;
+import com.lumendome.node.control.ErasuresClient;
+import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.map.MapState;
+import com.lumendome.tickets.NodeAccess;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
+import java.time.Duration;
+
+/** How an origin asks the rest of the cluster on a shop's behalf. Calls block. */
+record Inquiry(Node node, NodeAccess access) {
+  ControlLog log() {
+    return access.log();
+  }
+
+  /** Returns an index past every change so far. It throws status 503 without the log. */
+  long catchUp() throws InterruptedException {
+    return ErasuresClient.awaitRead(log());
+  }
+
+  /** After {@link #catchUp}, it has every machine that may be serving. */
+  ClusterFile cluster() {
+    return node.cluster().under(MapState.in(log()).latest(), node.clusterFile());
+  }
+
+  OperatorClient client(ClusterFile cluster, Duration silence) {
+    return OperatorClient.asNode(cluster, node.id(), silence);
+  }
+
+  /** By its id, or the version that its title stands for. It may have been unpublished since. */
+  ShowEntry show(String idOrTitle) {
+    ShowCatalogue catalogue = log().part(ShowCatalogue.KIND);
+    return catalogue
+        .onSale(idOrTitle)
+        .or(() -> catalogue.named(idOrTitle).stream().min(ShowEntry.NEWEST_FIRST))
+        .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+  }
+}

@@ -1,0 +1,61 @@
+package com.lumendome.storefront;
+
+import com.lumendome.config.ClusterFile;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.host.Causes;
+import com.lumendome.state.access.AccessChange;
+import com.lumendome.state.access.RevocationKey;
+import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.tickets.AccessClient;
+import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.Request;
+import com.lumendome.transport.http.Response;
+import com.lumendome.transport.http.Turns;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Ends sold tickets, as {@code lumen revoke} does. */
+final class Refunds {
+  private record Refund(@Nullable String order, @Nullable String viewer, @Nullable String show) {}
+
+  private record Refunded(int connectionsEnded, List<String> down, List<String> inDoubt) {}
+
+  /** Each opens a connection to every site. */
+  private final Turns turns = new Turns(8, "refunds");
+
+  private final Inquiry inquiry;
+
+  Refunds(Inquiry inquiry) {
+    this.inquiry = inquiry;
+  }
+
+  Response refund(Request request) throws IOException, InterruptedException {
+    Refund refund = request.json(Refund.class);
+    try (Closeable _ = turns.take()) {
+      long index = commit(refund);
+      inquiry.catchUp();
+      ClusterFile cluster = inquiry.cluster();
+      try (OperatorClient client = inquiry.client(cluster, AccessClient.SILENCE)) {
+        AccessClient.Delivery done = new AccessClient(cluster, client).confirm(index, List.of());
+        return Response.json(new Refunded(done.connectionsEnded(), done.down(), done.inDoubt()))
+            .withStatus(done.inDoubt().isEmpty() ? 200 : 202);
+      }
+    }
+  }
+
+  private long commit(Refund refund) throws InterruptedException {
+    inquiry.catchUp();
+    try {
+      inquiry.log().requirePastGate("a refund");
+      List<String> keys =
+          RevocationKey.allOf(
+              refund.order, refund.viewer, refund.show, new CatalogueClient(inquiry.log())::ids);
+      return new AccessChange.Revocation(keys).proposeTo(inquiry.log()).join().orThrow().index();
+    } catch (LogUnavailableException e) {
+      throw new HttpError(503, Causes.describe(e));
+    }
+  }
+}

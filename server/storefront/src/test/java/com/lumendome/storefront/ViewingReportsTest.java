@@ -1,0 +1,91 @@
+package com.lumendome.storefront;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.edge.viewings.archive.FoundViewings;
+import com.lumendome.edge.viewings.archive.ViewingQuery;
+import com.lumendome.edge.viewings.archive.ViewingQuery.Slice;
+import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.host.Json;
+import com.lumendome.media.Digest;
+import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.catalogue.Song;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ViewingReportsTest {
+  private static final ViewingQuery ALL = new ViewingQuery("", "", 0, Long.MAX_VALUE);
+
+  @Test
+  void pagesHoldEveryViewingOnce() {
+    List<ViewingRecord> held =
+        IntStream.range(0, 1_000).mapToObj(n -> line("v" + n, 0, "[]", "NO")).toList();
+    List<ViewingRecord> got = new ArrayList<>();
+    int pages = 0;
+    for (String next = Slice.ALL.toString(); next != null; pages++) {
+      ViewingReports.Page page = ViewingReports.page(sites(held, 70), ALL.among(Slice.parse(next)));
+      got.addAll(page.viewings());
+      next = page.next();
+    }
+
+    assertThat(got).containsExactlyInAnyOrderElementsOf(held);
+    assertThat(pages).isBetween(15, 64);
+  }
+
+  @Test
+  void aViewerWhoseLinesFitNoPageIsRefused() {
+    List<ViewingRecord> held =
+        IntStream.range(0, 3).mapToObj(n -> line("ann", n, "[]", "NO")).toList();
+
+    assertThatThrownBy(() -> ViewingReports.page(sites(held, 2), new ViewingQuery("ann", "", 0, 9)))
+        .hasMessageContaining("shorter span");
+  }
+
+  @Test
+  void aPlayIsThirtySecondsOfASongOrHalfOfAShortOne() {
+    SongPlays plays =
+        new SongPlays(
+            ShowEntry.unknown(Digest.ZERO.toString()),
+            List.of(new Song("Long", 0, 300), new Song("Short", 300, 320)));
+    plays.add(
+        new ViewingReports.Page(
+            List.of(
+                line("ann", 5, "[[0,10],[280,310]]", "NO"),
+                line("bob", 5, "[[271,309]]", "SE"),
+                line("cy", 5, "[[0,320]]", "SE"),
+                line("early", 4, "[[0,320]]", "SE"),
+                line("old", 5, "[]", "SE")),
+            List.of(),
+            null),
+        5);
+
+    assertThat(plays.report().songs())
+        .containsExactly(
+            new SongPlays.Count("Long", 0, 300, 2, 359, Map.of("NO", 1L, "SE", 1L)),
+            new SongPlays.Count("Short", 300, 320, 2, 39, Map.of("NO", 1L, "SE", 1L)));
+    assertThat(plays.report().uncounted()).isOne();
+  }
+
+  private static ViewingReports.Sites sites(List<ViewingRecord> held, int mostLines) {
+    return query ->
+        Optional.of(held.stream().filter(query::matches).toList())
+            .filter(found -> found.size() <= mostLines)
+            .map(found -> new FoundViewings(found, List.of()));
+  }
+
+  private static ViewingRecord line(String viewer, long started, String played, String country) {
+    String json =
+        """
+        {"ts": 9, "started": %d, "site": "s1", "viewer": "%s", "cid": "%s", "title": "Encore",
+         "sn": 1, "played_ms": 9000, "bsa": 0, "bsda": 0, "refusals": 0, "pt": 0, "end": "left",
+         "played": %s, "country": "%s"}"""
+            .formatted(started, viewer, Digest.ZERO, played, country);
+    return Json.read(json.getBytes(UTF_8), ViewingRecord.class);
+  }
+}
