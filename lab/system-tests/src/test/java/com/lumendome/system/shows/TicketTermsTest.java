@@ -80,6 +80,24 @@ class TicketTermsTest {
   }
 
   @Test
+  void aRangeHoldsAfterAFailover() throws Exception {
+    String ticket = club.lumen(0, "ticket", "stage", "fay", "--from-s=2", "--until-s=30");
+    try (HeadsetPlayer player = viewing(ticket, "s2").open()) {
+      soon(() -> assertThat(player.ticket()).isNotEqualTo(ticket));
+      assertThat(viewing(player.ticket(), "s1").range()).isEqualTo(new ShowRange(2, 30));
+
+      club.stop("s2");
+      player.seek(Duration.ofSeconds(28));
+
+      soon(() -> assertThat(player.state()).isEqualTo(PlaybackState.ENDED));
+      assertThat(player.stats().positionUs()).isEqualTo(30_000_000);
+      assertThat(player.stats().site()).isEqualTo("s1");
+    } finally {
+      club.start("s2");
+    }
+  }
+
+  @Test
   void aTicketHoldsOnlyInItsCountries() throws Exception {
     String ticket = club.lumen(0, "ticket", "stage", "cat", "--countries=SE");
 

@@ -157,12 +157,12 @@ public final class AboutOffice {
       String id = show.id();
       Seen now = new Seen(show.copies(), notes().of(id));
       boolean mayHaveNotes = show.film() != null || !now.about.equals(About.NONE);
-      if (!mayHaveNotes || now.equals(settled.get(id))) {
+      if (now.equals(settled.get(id))) {
         continue;
       }
       String part = "the notes of show " + id;
       try {
-        if (shows.copyOf(id).isPresent() && notes().ownerOf(id).equals(id)) {
+        if (mayHaveNotes && shows.copyOf(id).isPresent() && notes().ownerOf(id).equals(id)) {
           settle(id, now.about);
           settled.put(id, now);
         }

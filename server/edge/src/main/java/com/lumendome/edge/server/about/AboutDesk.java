@@ -22,6 +22,7 @@ import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.state.catalogue.Song;
 import com.lumendome.transport.http.HttpError;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -43,6 +44,8 @@ public final class AboutDesk {
 
   /** The notes of about 20 shows. */
   private static final int CACHE_BYTES = 16 << 20;
+
+  private static final int ENTRY_BYTES = 400;
 
   /** These bytes are outside the auction. A page that loads everything takes a quarter of it. */
   private static final int VIEWER_BYTES_A_MINUTE = 8_000_000;
@@ -80,7 +83,8 @@ public final class AboutDesk {
 
   private record Stills(int everyS, String path) {}
 
-  private record FileOf(String show, String name) {}
+  /** With a range, it stands for that part of the captions, which takes 60 ms to cut. */
+  private record FileOf(String show, String name, ShowRange range) {}
 
   private final Node node;
   private final ControlView log;
@@ -97,9 +101,9 @@ public final class AboutDesk {
     files =
         Caffeine.newBuilder()
             .maximumWeight(CACHE_BYTES)
-            .weigher((FileOf _, byte[] bytes) -> bytes.length)
+            .weigher((FileOf _, byte[] bytes) -> ENTRY_BYTES + bytes.length)
             .executor(Thread::startVirtualThread)
-            .buildAsync(file -> AboutFetch.from(node, file.show, file.name));
+            .buildAsync(this::load);
   }
 
   /** Throws {@link HttpError}. */
@@ -127,14 +131,7 @@ public final class AboutDesk {
     } else if (question.path.startsWith(CAPTIONS)) {
       return about
           .captionsIn(question.path.substring(CAPTIONS.length()))
-          .map(name -> file(show, name))
-          .map(
-              whole ->
-                  range.isWhole()
-                      ? whole
-                      : Captions.parse(new String(whole, UTF_8))
-                          .within(range, range.fromS())
-                          .webVtt())
+          .map(name -> file(show, name, range))
           .map(text -> new Page("text/vtt; charset=utf-8", text));
     }
     return question.path.equals(THUMBNAIL)
@@ -202,9 +199,21 @@ public final class AboutDesk {
     return log.part(ShowNotes.KIND).of(show);
   }
 
+  private byte[] load(FileOf file) throws IOException {
+    return file.range.isWhole()
+        ? AboutFetch.from(node, file.show, file.name)
+        : Captions.parse(new String(file(file.show, file.name), UTF_8))
+            .within(file.range, file.range.fromS())
+            .webVtt();
+  }
+
   private byte[] file(String show, String name) {
+    return file(show, name, ShowRange.WHOLE);
+  }
+
+  private byte[] file(String show, String name, ShowRange range) {
     try {
-      return files.get(new FileOf(log.part(ShowNotes.KIND).ownerOf(show), name)).join();
+      return files.get(new FileOf(log.part(ShowNotes.KIND).ownerOf(show), name, range)).join();
     } catch (CompletionException e) {
       throw new HttpError(503, "no origin gives this file now");
     }
