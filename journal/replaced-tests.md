@@ -220,6 +220,7 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | `HeadsetDecodersIT.threeDecodersGiveEachTilesOwnPixelsThroughTurnsSeeksAndACrash` | The same | As strict. Each base picture must equal that of the whole stored stream, in place of its own second's |
 | `SimulatedGopsTest.aStartAtAGopsEndIsInTimeOnTheSlowestLink`, a known bug | `aStartAtTheEndOfTheLargestGopThatPublishMakesIsInTimeOnTheSlowestLink` | Its promise was a start in time at 1.6 Mbps, at the end of the largest GOP that `publish` makes. That is now 170 kB in place of 300, in three shapes, and a new test of `BaseGopsDecodingTest` holds `publish` to it. The class's other tests keep 300 kB |
 | `EarlierEncodingTest.aRepeatedFilmsShowsOfEveryEarlierEncodingAreMended` | The same | Stricter: four earlier encodings in place of three |
+| `LadderCalibrationTest`'s tests of where three levels lie, and of small films | The same | As strict. The bounds now hold the bytes of the show, and no longer those of a trial, which had hidden that level 3 lay under them. The widths at which levels become thorough follow the new levels |
 
 ## Three set-ups that were wrong
 

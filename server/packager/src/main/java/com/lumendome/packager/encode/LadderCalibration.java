@@ -42,7 +42,7 @@ public record LadderCalibration(
    * in the show. They lie around what a viewer can buy with 2.3 to 4.6 Mbps, which is its share of
    * a full site. See journal/film-ladder.md.
    */
-  private static final List<Integer> VIEW_BYTES = List.of(190_000, 305_000, 530_000);
+  private static final List<Integer> VIEW_BYTES = List.of(210_000, 385_000, 730_000);
 
   private static final List<Integer> FIRST_VIEW_BYTES = List.of(160_000, 290_000, 530_000);
 
@@ -50,7 +50,7 @@ public record LadderCalibration(
 
   /**
    * A thorough encoder's time grows with the bytes, so a level of a small film that may take more
-   * than this a second is encoded quickly. From a width of 2,688 on, none of the three is.
+   * than this a second is encoded quickly. From a width of 3,072 on, none of the three is.
    */
   private static final double THOROUGH_BYTES_A_PIXEL = 0.5;
 

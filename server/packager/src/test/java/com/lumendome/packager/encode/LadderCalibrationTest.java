@@ -28,8 +28,9 @@ class LadderCalibrationTest {
     List<Double> bytes = sphereBytes(film);
 
     // A viewer can spend about 220 kB a second on half a share, and 510 on a whole one.
-    assertThat(bytes.get(0) / 3).isBetween(110e3, 220e3);
-    assertThat(bytes.get(2) / 3).isBetween(510e3, 700e3);
+    // These are a trial's bytes, and thorough levels take a sixth fewer.
+    assertThat(bytes.get(0) / 3 * 5 / 6).isBetween(110e3, 220e3);
+    assertThat(bytes.get(2) / 3 * 5 / 6).isBetween(510e3, 700e3);
     assertThat(bytes.get(1) / bytes.get(0)).isLessThan(2);
     assertThat(bytes.get(2) / bytes.get(1)).isLessThan(2);
     assertThat(bytes.get(3)).isCloseTo(Math.sqrt(bytes.get(2) * bytes.get(4)), withinPercentage(1));
@@ -58,7 +59,7 @@ class LadderCalibrationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1344, 0", "1536, 1", "1920, 2", "2496, 2", "2688, 3", "7680, 3"})
+  @CsvSource({"1536, 0", "1728, 1", "2112, 1", "2304, 2", "2880, 2", "3072, 3", "7680, 3"})
   void aSmallFilmHasFewerLevelsThatAreEncodedThoroughly(int width, int thorough) {
     ladder =
         LadderCalibration.forSource(
