@@ -2,15 +2,19 @@ package com.lumendome.packager.encode;
 
 import static com.lumendome.media.Grid.COLUMNS;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.source.RawSecond;
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -20,14 +24,19 @@ import java.util.stream.IntStream;
  * key frame at the start of each, so a level needs one encoder and not twelve.
  */
 record RowEncoder(ClipEncoder encoder, RawSecond second, int row, List<Rendition> renditions) {
+  private static final int SWEEP_MS = 50;
 
   /** The tiles, by rendition and then by column. */
   List<List<CodedTile>> encodeAndMeasure() throws IOException {
     String pictures = "row" + row + ".pictures";
     String log = "row" + row + ".log";
-    List<List<byte[]>> coded =
-        encode(Ffmpeg.ffmpeg().logTo(log), output -> X264Report.askedOf(output, pictures));
-    Files.deleteIfExists(second.folder().resolve(pictures));
+    File unwanted = second.folder().resolve(pictures).toFile();
+    List<List<byte[]>> coded;
+    // x264 opens that file again for each picture, and writes nothing once it is gone.
+    try (ScheduledExecutorService sweeper = Executors.newSingleThreadScheduledExecutor()) {
+      var _ = sweeper.scheduleWithFixedDelay(unwanted::delete, 0, SWEEP_MS, MILLISECONDS);
+      coded = encode(Ffmpeg.ffmpeg().logTo(log), output -> X264Report.askedOf(output, pictures));
+    }
     double[][] psnrsDb =
         psnrsDb(new X264Report(Files.readString(second.folder().resolve(log), ISO_8859_1)));
     List<List<CodedTile>> tiles = new ArrayList<>();
