@@ -2,7 +2,7 @@
 
 **The problem.** Lumen matched an untiled stream on 0.55 of its link, and the goal is 0.5. That is 0.6 dB. [The ledger](link-ledger.md) gave a quarter of the link to the base layer and the sound. `publish` also took 5% more core-seconds than in 0.6.1.
 
-**The decision.** The base layer's picture takes 150 kbps in every film, and is sharpened. Levels 1 and 2 cost a little more. x264 works harder on key frames, and much less on frames that no other refers to. [The manual](../docs/results/quality.md#against-an-untiled-stream) has the result.
+**The decision.** The base layer's picture takes 150 kbps in every film, and is sharpened. Levels 1 to 3 cost about a third more. x264 works harder on key frames, and much less on frames that no other refers to. [The manual](../docs/results/quality.md#against-an-untiled-stream) has the result.
 
 A setting that an untiled stream could use as well gains nothing against it. So the search was for what only tiles pay: the base layer, a key frame in each second, few levels, and the wrapping of each tile.
 
@@ -82,7 +82,17 @@ The guess was that a poorer base layer wants a cheaper level 1, for tiles at the
 | 1.4, 2.4, 3.4, 4.6 | 37.38 | 41.93 | 45.50 |
 | 1.3, 2.15, 3, 4.3, lower at the poles and higher at the equator | 37.45 | 41.68 | 45.48 |
 
-In other runs, levels at 0.5, 1.7, 2.5 and 3.3 lost 0.09 dB against 1.3, 2.1, 2.8 and 3.6. Levels 1 to 3 are now at 1.3, 2.1 and 3, and level 4 stays halfway.
+In other runs, levels at 0.5, 1.7, 2.5 and 3.3 lost 0.09 dB against 1.3, 2.1, 2.8 and 3.6.
+
+**A wrong first choice.** Levels at 1.3, 2.1 and 3 were taken, and with the smaller base layer had been judged on half the link alone. The first held-out film then showed a loss of 0.5 dB on the whole link, and the busker one of 0.2. Half of the view came from level 4 there, which is three times level 3, and quickly encoded. So the choice was made again, on the tuning films, but that one result of the choir had been seen.
+
+| Levels 1 to 3 | 0.5 to 0.6 of the link, the mean of three runs | The whole link, busker | The whole link, church |
+|---|---|---|---|
+| 1.3, 2.1, 3 | 38.11 | 41.25 | 40.34 |
+| 1.4, 2.4, 3.4 | 38.15 | 41.75 | 40.48 |
+| 1.5, 2.55, 3.6 | 38.14 | 41.99 | 40.44 |
+
+They are now at 1.45, 2.5 and 3.55, and level 4 stays halfway to the top.
 
 ## x264
 
