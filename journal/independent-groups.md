@@ -32,3 +32,17 @@ The last needs no new mechanism. [Fixed shares](fixed-shares.md) already have ri
 `GroupFaultsTest` plays 200 histories of 150 steps, with three sites, twelve viewers and five lists. Sites hear the log late or never, any node restarts on any list that it ever had, and a group that has left runs on. No viewer had two seats. With any one of the four rules left out, some viewer has. The log in those histories is a model, so `LostGroupTest` does the same once on sockets, with a real log and a real site.
 
 A group that lies within one region still blurs its share of every region's viewers, since a name picks the group and not a place. A viewer's group cannot follow its place, which changes. So `validate` warns of such a group.
+
+## Measured
+
+`scenarios/faults/lost-region-and-backend.yaml` loses one of three regions after 12 of 40 s, with two groups of each kind. These are simulated figures of the four sites in the other regions, which also take in the lost region's viewers. Nobody stalled.
+
+| Lost | Mean, dB | `worst5_db` |
+|---|---|---|
+| Nothing | 42.0 to 42.5 | 40.8 to 41.4 |
+| The region's sites | 40.6 to 40.9 | 38.9 to 39.2 |
+| Also an origin, and one member of every group | 40.6 to 40.9 | 39.0 to 39.2 |
+| The same, but with two of the first registrars | 37.6 to 39.1 | 29.5 to 29.6 |
+| That in release 0.6.1 | 33.5 to 33.6 | 29.4 to 29.5 |
+
+On real processes, with two groups and two first registrars killed for 15 s, the second group's two viewers went from 12,353 and 12,720 bytes a second of sharp tiles to 11,656 and 11,672. The first group's two got none.

@@ -23,3 +23,12 @@ Rows for each window and viewer would drop less, but be twice the size of the ma
 ## Thin windows
 
 These answer from the disk at once, and are built again only while under 256 jobs wait. If that changes them, the sites that asked get a second answer. The limit on sampling now counts the viewers that were found, and not the 48 that were asked for, so a lone group builds windows of six viewers seven times as fast. With several groups it still counts what it asks of the others.
+
+## Three stores built each window
+
+In the first run at full size, with 4,500 windows, 120 sites and 40,000 viewers, only 26,475 had their map within a second even in the fourth round of 20 s. A site that had waited a second took its store for dead, and turned to the next for all its windows, for 5 s. So every store built every window, and kept maps were asked for where they were not. A store without maps now says so at once, in an answer that older sites ignore.
+
+| 8,000 viewers, 1,500 windows, on busy cores | Within 1 s in the second round | Cores a store |
+|---|---|---|
+| Kept maps alone | 6,538 | 0.71 |
+| With that answer | 8,000 | 0.09 |

@@ -238,3 +238,9 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | `BrowserViewerIT.aProxyThatAnswersForADeadSiteFailsTooFewSocketsForChromiumToDelayTheNext` | 8 sockets, not 9 | Stricter. The ninth was for sites of 0.4.0 |
 | `BrowserMessagesIT.aLinkNamesItsShowingsStartBeforeTheLobbyAndOffersAReplayAfterTheEnd` | During a replay it expects "You are watching a replay" | It asserted the wrong words, "This showing is over" during play |
 | `BrowserRulesIT.theTraceThatAnEarlierReleaseLeftIsKeptUntilItIsSaved` | It drops the saved chunk with `dropChunk` | Chunks no longer pass through the notes of progress. What it asserts is unchanged |
+
+## Seats without the first group
+
+| Test | Change | Why |
+|---|---|---|
+| `MapChangeTest.theOldMapIsOutOfServiceBeforeTheNewOneGrants` | Its sites go by the first group, as they do until an upgrade ends. What it asserts is unchanged | After that the log keeps two lists apart, which `GroupFaultsTest` and `LostGroupTest` check. That rule can be overruled by a false `--stopped`, which the old one could not |

@@ -27,3 +27,14 @@ A large fleet always has a node down, hence `--skip`. That opens a trap: with on
 ## Credentials
 
 The file of digests already took several lines, so `--keep-old` only appends one. It is not the default, because the same command answers a leak. `status` compares each node's certificate and credentials with the keys folder. **A mistake:** it first did so on any machine, and failed on a monitoring machine, which has no such list. Only the operator's folder counts now.
+
+## Measured
+
+`scenarios/faults/roll-out.yaml` restarts 240 sites and eight other nodes in 14 waves, under 2,400 simulated viewers, who fill two thirds of the fleet and all of its largest sites. None of 1,027,142 deadlines was missed. The 30 s of a wave are the scenario's own: 15 s of drain and 15 s to start. Ten minutes would allow 42 s. Edges that take longer to rehearse would miss that; full-size edges were not timed.
+
+`lab/benchmarks/fleet-upgrade` took twelve small sites and eight other nodes from 0.6.1 to 0.7.0 under 240 viewers, with the gate, in 15 waves.
+
+| Cores | Took, s | Stalled, s |
+|---|---|---|
+| 22, at a load of 90 | 127 | 490, all in the run's first 20 s, from late starts of viewers who joined cold nodes within 2 s |
+| 10, idle, with joins over 10 s | 108 | 0 |

@@ -31,6 +31,9 @@ final class MapCache {
     @Nullable String askedStore;
     long askedUs;
 
+    /** The store has answered the last query, if only to say that it has no maps yet. */
+    boolean answered;
+
     /** Until then a use of it has nothing to do but read. */
     volatile long settledUntilUs = Long.MIN_VALUE;
   }
@@ -75,6 +78,7 @@ final class MapCache {
       copy.maps = reply.maps();
       copy.version = reply.version();
     } else if (changed || copy.maps.isEmpty()) {
+      copy.answered |= askedUs == copy.askedUs;
       return;
     }
     copy.askedStore = null;
@@ -94,12 +98,15 @@ final class MapCache {
       copies.remove(leastRecentFirst.removeFirst());
     }
     if (copy.askedStore != null && nowUs - copy.askedUs >= ANSWER_US) {
-      chooser.failed(copy.askedStore, nowUs);
+      if (!copy.answered) {
+        chooser.failed(copy.askedStore, nowUs);
+      }
       copy.askedStore = null;
     }
     if (copy.askedStore == null && copy.freshness.due(nowUs)) {
       copy.askedStore = chooser.choose(groups.get().forWindow(window), nowUs);
       copy.askedUs = nowUs;
+      copy.answered = false;
 
       peers.send(copy.askedStore, TraceCodec.encode(new MapQuery(window, copy.version, nowUs)));
     }

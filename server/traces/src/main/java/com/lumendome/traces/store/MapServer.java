@@ -59,6 +59,8 @@ final class MapServer {
   private static final int SAMPLE_BYTES = 900_000;
   private static final long SAMPLE_US = 250_000;
 
+  private static final WindowMaps NOT_YET = new WindowMaps(List.of(), 0, false);
+
   private static final class Job {
     final Map<String, MapQuery> queryBySite = new LinkedHashMap<>();
     final List<Entry> sample = new ArrayList<>();
@@ -113,6 +115,9 @@ final class MapServer {
       if (kept.settled() || (freshness != null && !freshness.due(nowUs))) {
         return;
       }
+    } else {
+      // Or the site would turn to the next store, which would build the same window.
+      answer(site, query, NOT_YET);
     }
     if (jobs.size() < (kept == null ? MAX_JOBS : MAX_JOBS_TO_RENEW) || jobs.containsKey(window)) {
       Job job = jobs.computeIfAbsent(window, _ -> new Job());

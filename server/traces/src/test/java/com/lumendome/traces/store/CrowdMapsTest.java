@@ -22,9 +22,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -220,6 +222,7 @@ class CrowdMapsTest {
       maps.receive("s1", new MapQuery(new MapWindow(SHOW, window), 0, 0), 0);
     }
     maps.receive("s2", new MapQuery(new MapWindow(SHOW, 500), 0, 0), 0);
+    answered.clear();
     maps.tick(true, 0);
     assertThat(answered).contains("s2");
   }
@@ -242,6 +245,28 @@ class CrowdMapsTest {
     assertThat(group.relay.crowdMap(SHOW, 2, group.nowUs)).isNotNull().isEqualTo(first);
     mapAfter(200, 2);
     assertThat(samples).hasValue(0);
+  }
+
+  @Test
+  void aBusyStoreIsWaitedForSoThatNoWindowIsBuiltTwice() {
+    group = new Group(Group.TWO, "", 1);
+    Set<String> pairs = new HashSet<>();
+    group.lose =
+        (to, message) -> {
+          if (TraceCodec.decode(message) instanceof MapQuery query) {
+            pairs.add(to + " " + query.window().number());
+          }
+          return false;
+        };
+
+    for (int step = 0; step < 20; step++) {
+      for (int window = 0; window < 2_000; window++) {
+        group.relay.crowdMap(SHOW, window * MapWindow.SEGMENTS, group.nowUs);
+      }
+      group.run(0.25);
+    }
+
+    assertThat(pairs.size()).isEqualTo(2_000);
   }
 
   /** With two groups, half of the viewers have no chunk on the store that keeps the maps. */
