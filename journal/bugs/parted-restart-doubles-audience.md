@@ -8,6 +8,8 @@
 
 **Fix.** To count an unheard sibling as full would only move the fault. If the sibling is truly dead while the registrars are down, its viewers come with the same words, and would be refused beside an idle link. The machine cannot tell the two apart, so the excess must be undone afterwards: once it is back in touch, the last admitted move to a neighbor or go back in line, until the site holds what its other machines could carry. Two machines may have started in that state, and would each give back the whole excess. So each gives back its part four times a second, and then looks again.
 
-Only a machine that has had viewers before it ever heard a sibling does so. To shed at any excess would also throw out the viewers of a lost region, whom a site takes past that limit on purpose.
+Only a machine that has admitted viewers before it ever heard a sibling does so. To shed at any excess would also throw out the viewers of a lost region, whom a site takes past that limit on purpose.
+
+The first version looked at each tick whether it had viewers, and so missed those who came in the tick before it heard its sibling.
 
 **Test.** `PartedMachinesTest.whatItTookWhileCutOffLeavesOnceItIsHeard`, which failed before, and `whatItTookBesideADeadSiblingStaysWhenThatReturnsEmpty`.

@@ -54,7 +54,7 @@ final class Admission {
   /** It is cut off, so its viewers leave for a sibling that cannot tell it so. */
   private boolean parted;
 
-  /** It has had viewers without ever having heard what a sibling holds, which may be alive. */
+  /** It has admitted viewers without ever having heard what a sibling holds, which may be alive. */
   private boolean unsettled;
 
   private long settleAtUs = Long.MIN_VALUE;
@@ -93,7 +93,6 @@ final class Admission {
     parted = siblings.mayBeCutOff(registrarsAnswer);
     measuredRate = carriedBytesPerSecond;
     held.review(siblings.freePlaces(), nowUs);
-    unsettled |= parted && siblings.anyWasNeverHeard() && held.viewers() > 0;
     if (unsettled && !parted && nowUs >= settleAtUs) {
       settle(nowUs);
     }
@@ -130,6 +129,7 @@ final class Admission {
       return null;
     }
     AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
+    unsettled |= place != null && parted && siblings.anyWasNeverHeard();
     return place == null ? null : held.book(session, place, nowUs);
   }
 
