@@ -52,8 +52,8 @@ public record Digest(long word0, long word1, long word2, long word3) {
 
   public static Digest parse(String text) {
     String hex = text.toLowerCase(Locale.ROOT);
-    if (hex.length() != 2 * BYTES || hex.chars().anyMatch(digit -> HEX.indexOf(digit) < 0)) {
-      throw new BadInputException("a SHA-256 digest is 64 hex digits");
+    if (hex.length() != 2 * BYTES) {
+      throw malformed();
     }
     return new Digest(word(hex, 0), word(hex, 1), word(hex, 2), word(hex, 3));
   }
@@ -61,9 +61,17 @@ public record Digest(long word0, long word1, long word2, long word3) {
   private static long word(String hex, int index) {
     long word = 0;
     for (int at = 16 * index; at < 16 * index + 16; at++) {
-      word = word << 4 | HEX.indexOf(hex.charAt(at));
+      int digit = HEX.indexOf(hex.charAt(at));
+      if (digit < 0) {
+        throw malformed();
+      }
+      word = word << 4 | digit;
     }
     return word;
+  }
+
+  private static BadInputException malformed() {
+    return new BadInputException("a SHA-256 digest is 64 hex digits");
   }
 
   public ByteBuffer write(ByteBuffer out) {

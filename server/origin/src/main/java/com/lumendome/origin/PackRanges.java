@@ -22,8 +22,9 @@ final class PackRanges {
 
   private final List<Range> ranges = new ArrayList<>();
 
+  private int bytes;
+
   PackRanges(String text) {
-    int bytes = 0;
     for (String part : text.split(",", MAX_RANGES)) {
       Matcher range = RANGE.matcher(part);
       if (!range.matches()) {
@@ -39,9 +40,15 @@ final class PackRanges {
   }
 
   List<Span> in(String segmentFolder) {
-    return ranges.stream()
-        .map(r -> new Span(segmentFolder + "/" + r.level() + ".pack", r.offset(), r.length()))
-        .toList();
+    List<Span> spans = new ArrayList<>(ranges.size());
+    for (Range range : ranges) {
+      spans.add(new Span(segmentFolder + "/" + range.level + ".pack", range.offset, range.length));
+    }
+    return spans;
+  }
+
+  int bytes() {
+    return bytes;
   }
 
   private static int number(Matcher range, int group) {

@@ -44,8 +44,8 @@ public final class NodeClient {
   /** Each read may cost an acknowledgment too. This much still fits in a core's cache. */
   private static final int MOST_READ_BYTES = 256 << 10;
 
-  /** A site makes the fetches of one tick within about this time. */
-  private static final int GATHER_MS = 1;
+  /** A site makes the fetches of one tick within about this time, which its clearing takes. */
+  private static final int GATHER_MS = 5;
 
   /** Fetches that may share a bundle. */
   public record Kind(String node, boolean bulk, int stallMs) {}

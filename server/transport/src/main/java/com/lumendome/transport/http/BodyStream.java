@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -27,7 +29,6 @@ public final class BodyStream extends OutputStream {
     void fill(ByteBuffer buffer) throws IOException;
   }
 
-  final Channel channel;
   private final Function<ByteBuf, ChannelFuture> writer;
   private ChannelFuture previous;
   private double bytesPerSecond = Double.POSITIVE_INFINITY;
@@ -36,7 +37,6 @@ public final class BodyStream extends OutputStream {
   /** {@code writer} takes each piece, and gives the write to wait for before the next but one. */
   BodyStream(Channel channel, Function<ByteBuf, ChannelFuture> writer) {
     this.writer = writer;
-    this.channel = channel;
     previous = channel.newSucceededFuture();
   }
 
@@ -86,6 +86,15 @@ public final class BodyStream extends OutputStream {
       }
     } finally {
       piece.release();
+    }
+  }
+
+  /** As {@link #await}, without a thread. */
+  static void hangUpIfStalled(Channel channel, CompletableFuture<?> written) {
+    if (!written.isDone()) {
+      Future<?> stall =
+          channel.eventLoop().schedule(() -> channel.close(), STALL_TIMEOUT_S, TimeUnit.SECONDS);
+      written.thenRun(() -> stall.cancel(false));
     }
   }
 

@@ -1,6 +1,7 @@
 package com.lumendome.transport.http;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,28 +11,38 @@ import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** Answers each fetch of a {@link Bundle} by its own route, as if it had come alone. */
 public final class BundleRoute {
+  /** TLS seals so much into one buffer, for one call to the socket. Netty's own step is 16 kB. */
+  private static final int WRAP_BYTES = 384 << 10;
+
   private BundleRoute() {}
 
   public static void addTo(Routes routes) {
-    routes.post(
+    routes.postAtOnce(
         Bundle.PATH,
         Access.NODE,
         request -> {
           List<Bundle.Line> lines = Bundle.decode(request.body());
-          return new Response(200, Map.of(), -1, out -> answer(routes, lines, out.channel));
+          return Response.pushed(channel -> answer(routes, lines, channel));
         });
   }
 
-  private static void answer(Routes routes, List<Bundle.Line> lines, Channel channel) {
+  private static CompletableFuture<?> answer(
+      Routes routes, List<Bundle.Line> lines, Channel channel) {
+    // Netty's usual allocator takes new memory, and zeroes it, for most large buffers.
+    channel.config().setAllocator(PooledByteBufAllocator.DEFAULT);
+    Optional.ofNullable(channel.pipeline().get(SslHandler.class))
+        .ifPresent(tls -> tls.setWrapDataSize(WRAP_BYTES));
     Map<Executor, BundleTask> tasks = new HashMap<>();
     CompletableFuture<?>[] answers = new CompletableFuture<?>[lines.size()];
     for (int i = 0; i < answers.length; i++) {
@@ -42,8 +53,8 @@ public final class BundleRoute {
       answers[i] = new RouteCall(call.response(), task).start(new Frames(channel, task, i)::write);
     }
     tasks.values().forEach(BundleTask::start);
-    CompletableFuture.allOf(answers).join();
-    tasks.values().forEach(BundleTask::goApart);
+    return CompletableFuture.allOf(answers)
+        .whenComplete((_, _) -> tasks.values().forEach(BundleTask::goApart));
   }
 
   private static FullHttpRequest request(Bundle.Line line) {
@@ -83,7 +94,7 @@ public final class BundleRoute {
 
   /** The way out for the answer to one line. */
   private record Frames(Channel channel, BundleTask task, int line) {
-    void write(Response response) {
+    CompletableFuture<?> write(Response response) {
       int length = (int) response.length();
       BodyStream out = new BodyStream(channel, piece -> send(response.status(), length, piece));
       boolean whole =
@@ -98,6 +109,7 @@ public final class BundleRoute {
       if (!whole || length == 0) {
         send(whole ? response.status() : Bundle.CUT_SHORT, 0, Unpooled.EMPTY_BUFFER);
       }
+      return RouteCall.WRITTEN;
     }
 
     private ChannelFuture send(int status, int bodyBytes, ByteBuf piece) {

@@ -17,11 +17,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers the fetches of a bundle in turn on one thread, and writes their frames together, since to
- * wake a thread and call the socket for each costs more than its bytes. Once that has taken too
- * long, each of the rest gets a thread and a write of its own, so a slow one holds up no other.
+ * wake a thread and call the socket for each costs more than its bytes. Once that goes too slowly,
+ * each of the rest gets a thread and a write of its own, so a slow one holds up no other.
  */
 final class BundleTask implements Executor {
-  /** A bundle of tiles from the page cache takes about 1 ms. */
+  /**
+   * The page cache gives several writes in this time. A disk that gives none needs more readers.
+   */
   private static final int PATIENCE_MS = 3;
 
   /** Stays in a core's cache between the read and TLS. */
@@ -36,6 +38,8 @@ final class BundleTask implements Executor {
   private int unwrittenBytes;
   private ChannelFuture lastWrite;
   private boolean apart;
+  private boolean wroteLately;
+  private @Nullable Future<?> patience;
 
   BundleTask(Channel channel, Executor threads) {
     this.channel = channel;
@@ -54,14 +58,12 @@ final class BundleTask implements Executor {
 
   /** Begins with the fetches that it has been given. */
   void start() {
-    Future<?> patience =
-        channel.eventLoop().schedule(this::goApart, PATIENCE_MS, TimeUnit.MILLISECONDS);
+    watch();
     threads.execute(
         () -> {
           for (Runnable fetch = next(); fetch != null; fetch = next()) {
             fetch.run();
           }
-          patience.cancel(false);
           goApart();
         });
   }
@@ -77,6 +79,19 @@ final class BundleTask implements Executor {
     return lastWrite;
   }
 
+  private synchronized void watch() {
+    wroteLately = false;
+    patience = channel.eventLoop().schedule(this::check, PATIENCE_MS, TimeUnit.MILLISECONDS);
+  }
+
+  private synchronized void check() {
+    if (wroteLately && !apart) {
+      watch();
+    } else {
+      goApart();
+    }
+  }
+
   private synchronized @Nullable Runnable next() {
     return waiting.poll();
   }
@@ -84,6 +99,9 @@ final class BundleTask implements Executor {
   /** Also ends the task, which leaves no frame unwritten. */
   synchronized void goApart() {
     apart = true;
+    if (patience != null) {
+      patience.cancel(false);
+    }
     flush();
     waiting.forEach(threads::execute);
     waiting.clear();
@@ -98,6 +116,7 @@ final class BundleTask implements Executor {
           .eventLoop()
           .execute(() -> channel.writeAndFlush(new DefaultHttpContent(all), written));
       lastWrite = written;
+      wroteLately = true;
       unwritten.clear();
       unwrittenBytes = 0;
     }

@@ -149,14 +149,27 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
         access -> Callers.authorize(access, membership.get(), channel, request.headers()));
   }
 
-  private void write(Response response, boolean withBody) {
-    if (!RouteCall.tryToWrite(response, () -> send(channel, response, withBody))) {
+  private CompletableFuture<?> write(Response response, boolean withBody) {
+    if (response.body() instanceof Response.Pushed pushed) {
+      channel.write(headOf(response));
+      return pushed.start().apply(channel).thenComposeAsync(_ -> end(), channel.eventLoop());
+    }
+    if (!RouteCall.tryToWrite(response, () -> send(response, withBody))) {
       channel.close();
     }
+    return RouteCall.WRITTEN;
   }
 
-  private static void send(Channel channel, Response response, boolean withBody)
-      throws IOException {
+  private CompletableFuture<Boolean> end() {
+    CompletableFuture<Boolean> written = new CompletableFuture<>();
+    channel
+        .writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT)
+        .addListener(last -> written.complete(last.isSuccess()));
+    BodyStream.hangUpIfStalled(channel, written);
+    return written;
+  }
+
+  private static HttpResponse headOf(Response response) {
     HttpResponse head =
         new DefaultHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.status()));
@@ -167,7 +180,11 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     } else {
       HttpUtil.setContentLength(head, response.length());
     }
-    channel.write(head);
+    return head;
+  }
+
+  private void send(Response response, boolean withBody) throws IOException {
+    channel.write(headOf(response));
     if (withBody) {
       response
           .body()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /**
  * What a handler answers.
@@ -57,6 +59,19 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     public void writeTo(BodyStream out) {
       throw new IllegalStateException("the answer is not known yet");
     }
+  }
+
+  /** A body that others write to the channel, once {@code start} has set them to it. */
+  record Pushed(Function<Channel, CompletableFuture<?>> start) implements Body {
+    @Override
+    public void writeTo(BodyStream out) {
+      throw new IllegalStateException("nobody waits for this body");
+    }
+  }
+
+  /** Holds no thread. The body ends once the future has, behind the writes that are queued then. */
+  static Response pushed(Function<Channel, CompletableFuture<?>> start) {
+    return new Response(200, Map.of(), -1, new Pushed(start));
   }
 
   /** Holds no thread until {@code next} is known, which is then called as the handler was. */

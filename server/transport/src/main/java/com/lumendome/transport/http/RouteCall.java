@@ -10,13 +10,16 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A request that has been given to its route, or refused, and has yet to be answered. */
 record RouteCall(Callable<Response> response, Executor threads) {
   private static final Logger LOG = LoggerFactory.getLogger(RouteCall.class);
+
+  /** What a writer returns that has blocked until it was done. */
+  static final CompletableFuture<?> WRITTEN = CompletableFuture.completedFuture(null);
 
   interface Writing {
     void run() throws IOException;
@@ -45,7 +48,7 @@ record RouteCall(Callable<Response> response, Executor threads) {
   }
 
   /** Returns at once. {@code writer} is called on the route's threads, and may block. */
-  CompletableFuture<@Nullable Void> start(Consumer<Response> writer) {
+  CompletableFuture<?> start(Function<Response, CompletableFuture<?>> writer) {
     return CompletableFuture.completedFuture(response)
         .thenComposeAsync(work -> answer(work, writer), threads);
   }
@@ -63,15 +66,14 @@ record RouteCall(Callable<Response> response, Executor threads) {
     return false;
   }
 
-  private CompletableFuture<@Nullable Void> answer(
-      Callable<Response> work, Consumer<Response> writer) {
+  private CompletableFuture<?> answer(
+      Callable<Response> work, Function<Response, CompletableFuture<?>> writer) {
     Response answer = run(work);
     if (answer.body() instanceof Response.Later(CompletableFuture<Callable<Response>> next)) {
       return next.thenComposeAsync(
           rest -> answer(rest, writer), next.isDone() ? Runnable::run : threads);
     }
-    writer.accept(answer);
-    return CompletableFuture.completedFuture(null);
+    return writer.apply(answer);
   }
 
   private static Response run(Callable<Response> work) {

@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 
@@ -23,20 +22,23 @@ public final class Routes {
 
   private record Route(
       String method, List<String> parts, Access access, Handler handler, Executor threads) {
-    Optional<Match> match(List<String> given) {
-      if (given.size() != parts.size()) {
-        return Optional.empty();
+    boolean fits(String[] given) {
+      boolean fits = given.length == parts.size();
+      for (int i = given.length - 1; fits && i >= 0; i--) {
+        fits = parts.get(i).startsWith("{") || parts.get(i).equals(given[i]);
       }
+      return fits;
+    }
+
+    Match match(String[] given) {
       Map<String, String> named = new HashMap<>();
-      for (int i = 0; i < parts.size(); i++) {
+      for (int i = 0; i < given.length; i++) {
         String part = parts.get(i);
         if (part.startsWith("{")) {
-          named.put(part.substring(1, part.length() - 1), given.get(i));
-        } else if (!part.equals(given.get(i))) {
-          return Optional.empty();
+          named.put(part.substring(1, part.length() - 1), given[i]);
         }
       }
-      return Optional.of(new Match(access, handler, threads, named));
+      return new Match(access, handler, threads, named);
     }
   }
 
@@ -55,6 +57,11 @@ public final class Routes {
     return add("POST", path, access, handler);
   }
 
+  /** For a handler that never blocks, and so runs on the socket's thread. */
+  Routes postAtOnce(String path, Access access, Handler handler) {
+    return add("POST", path, access, handler, Runnable::run);
+  }
+
   public Routes delete(String path, Access access, Handler handler) {
     return add("DELETE", path, access, handler);
   }
@@ -62,16 +69,15 @@ public final class Routes {
   /** The first route added that fits. HEAD finds what GET would. */
   Match find(String method, String rawPath) {
     // Split before decoding, so that an encoded slash stays text. In a path, + is itself.
-    List<String> given =
-        Arrays.stream(rawPath.split("/", -1))
-            .map(part -> QueryStringDecoder.decodeComponent(part.replace("+", "%2B")))
-            .toList();
+    String[] given = rawPath.split("/", -1);
+    if (rawPath.contains("%")) {
+      Arrays.setAll(given, i -> QueryStringDecoder.decodeComponent(given[i].replace("+", "%2B")));
+    }
     HttpError refusal = null;
     for (Route route : routes) {
-      Optional<Match> match = route.match(given);
-      if (match.isPresent()) {
+      if (route.fits(given)) {
         if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
-          return match.get();
+          return route.match(given);
         }
         refusal = new HttpError(405, "this path takes " + route.method());
       }

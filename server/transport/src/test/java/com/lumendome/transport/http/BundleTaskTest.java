@@ -52,6 +52,24 @@ class BundleTaskTest {
   }
 
   @Test
+  void aLongBundleStaysOnOneThreadUntilItsBytesStop() {
+    EmbeddedChannel channel = counting(new EmbeddedChannel());
+    channel.freezeTime();
+    BundleTask task = started(channel, 3);
+
+    for (int period = 0; period < 4; period++) {
+      write(task, 300_000);
+      channel.advanceTimeBy(3, MILLISECONDS);
+      channel.runPendingTasks();
+    }
+    assertThat(threads).hasSize(1);
+
+    channel.advanceTimeBy(3, MILLISECONDS);
+    channel.runPendingTasks();
+    assertThat(threads).hasSize(4);
+  }
+
+  @Test
   void theRestOfAnAnswerDoesNotOvertakeItsStart() throws InterruptedException {
     EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
     try {
@@ -74,12 +92,13 @@ class BundleTaskTest {
     }
   }
 
-  private void started(Channel channel, int fetches) {
+  private BundleTask started(Channel channel, int fetches) {
     BundleTask task = new BundleTask(channel, threads::add);
     for (int i = 0; i < fetches; i++) {
       task.execute(() -> write(task, 10));
     }
     task.start();
+    return task;
   }
 
   private static void write(BundleTask task, int bytes) {
