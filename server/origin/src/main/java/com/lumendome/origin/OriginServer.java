@@ -16,7 +16,9 @@ import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.origin.storage.CheckedFolders;
 import com.lumendome.origin.storage.FolderPatrol;
 import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.KeptPacks;
 import com.lumendome.origin.storage.ShowList;
+import com.lumendome.origin.storage.ShowReader;
 import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.ShowStorage.OpenRange;
 import com.lumendome.origin.storage.ShowStorage.Span;
@@ -26,8 +28,10 @@ import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.origin.storage.StoredShows;
 import com.lumendome.origin.storage.UnfinishedShow;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
+import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.tickets.SaleOrder;
+import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.BodyStream;
 import com.lumendome.transport.http.BundleRoute;
@@ -103,6 +107,7 @@ public final class OriginServer {
   private static final long UNKNOWN_FILE_BYTES = 16 << 10;
 
   private final ShowStorage storage;
+  private final ShowReader reader;
   private final StorageThreads threads;
   private final NodeAccess access;
   private final StoredShows stored;
@@ -126,6 +131,10 @@ public final class OriginServer {
     this.storage = storage;
     this.access = access;
     threads = node.own(new StorageThreads(storage.readsAtOnce(), node.metrics()));
+    reader =
+        storage.isBucket()
+            ? new KeptPacks(storage, KeptPacks.USUAL_LIMIT_BYTES, threads, MachineLoop::nowUs)
+            : storage;
     stored =
         new StoredShows(
             storage, ownFolder(node), threads, access.log(), access::informed, node.parts());
@@ -252,19 +261,20 @@ public final class OriginServer {
 
   /** The folder of the show that the request names. */
   private String show(Request request) {
-    String id = Digest.parse(request.path("show")).toString();
-    if (stored.catalogue().listing(id).unpublished()) {
-      checkStillUnpublished(id);
-    }
-    return stored.folderOf(stored.catalogue().listing(id));
+    String named = request.path("show");
+    String id = stored.listed().containsKey(named) ? named : Digest.parse(named).toString();
+    ShowEntry show = stored.catalogue().listing(id);
+    return stored.folderOf(show.unpublished() ? checkedIfBack(id) : show);
   }
 
   /** Status 404 ends viewings, and a site may have heard of the show's return before this has. */
-  private void checkStillUnpublished(String id) {
+  private ShowEntry checkedIfBack(String id) {
     new SaleOrder(access).catchUp();
-    if (stored.catalogue().listing(id).unpublished()) {
+    ShowEntry show = stored.catalogue().listing(id);
+    if (show.unpublished()) {
       throw new HttpError(404, "the show has been unpublished");
     }
+    return show;
   }
 
   /** Likewise, a show in a bucket may have returned under another prefix. */
@@ -279,9 +289,9 @@ public final class OriginServer {
 
   private Response ranges(Request request) {
     String show = show(request);
-    List<Span> spans =
-        new PackRanges(request.query("of").orElse("")).in(show + "/" + request.pathInt("segment"));
-    int length = spans.stream().mapToInt(Span::length).sum();
+    PackRanges ranges = new PackRanges(request.query("of").orElse(""));
+    List<Span> spans = ranges.in(show + "/" + request.pathInt("segment"));
+    int length = ranges.bytes();
     return inTurn(request, length, () -> readRanges(request, show, spans, length));
   }
 
@@ -317,14 +327,14 @@ public final class OriginServer {
   }
 
   private Response openFile(Request request, String show, String path) {
-    OpenRange open = read(show, path, () -> storage.open(path, ByteRange.asked(request)));
+    OpenRange open = read(show, path, () -> reader.open(path, ByteRange.asked(request)));
     usualBytes.put(lastName(path), open.range().total());
     Span span = new Span(path, open.range().start(), (int) open.range().length());
     return counted(List.of(span), Response.ranged(open.range(), new FileBody(show, path, open)));
   }
 
   private ByteBuffer fill(List<Span> spans, ByteBuffer buffer) throws IOException {
-    storage.read(spans, buffer);
+    reader.read(spans, buffer);
     return buffer;
   }
 

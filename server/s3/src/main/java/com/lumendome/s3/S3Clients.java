@@ -17,6 +17,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
 /**
  * Sets the SDK up from the cluster file and the keys folder alone. It talks to that endpoint and no
@@ -51,6 +52,11 @@ public final class S3Clients {
 
   /** A patient client sits out a store that throttles, or is away, for half a minute. */
   public static S3Client of(Bucket bucket, Keys keys, boolean patient) {
+    return builder(bucket, keys, patient).httpClientBuilder(http()).build();
+  }
+
+  /** Lacks only its HTTP client. */
+  static S3ClientBuilder builder(Bucket bucket, Keys keys, boolean patient) {
     // Fails now, with advice, if the file is missing or wrong.
     credentials(keys);
     return S3Client.builder()
@@ -71,19 +77,20 @@ public final class S3Clients {
         // Not every compatible store knows the newer checksums. Uploads carry an MD5.
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-        .serviceConfiguration(c -> c.chunkedEncodingEnabled(false))
-        .httpClientBuilder(
-            Apache5HttpClient.builder()
-                .maxConnections(CONNECTIONS)
-                .connectionTimeout(CONNECT_TIMEOUT)
-                .socketTimeout(STALL)
-                .expectContinueEnabled(false)
-                .proxyConfiguration(
-                    ProxyConfiguration.builder()
-                        .useEnvironmentVariableValues(false)
-                        .useSystemPropertyValues(false)
-                        .build()))
-        .build();
+        .serviceConfiguration(c -> c.chunkedEncodingEnabled(false));
+  }
+
+  static Apache5HttpClient.Builder http() {
+    return Apache5HttpClient.builder()
+        .maxConnections(CONNECTIONS)
+        .connectionTimeout(CONNECT_TIMEOUT)
+        .socketTimeout(STALL)
+        .expectContinueEnabled(false)
+        .proxyConfiguration(
+            ProxyConfiguration.builder()
+                .useEnvironmentVariableValues(false)
+                .useSystemPropertyValues(false)
+                .build());
   }
 
   private static RetryStrategy retries(boolean patient) {
@@ -96,7 +103,7 @@ public final class S3Clients {
         .build();
   }
 
-  private static AwsCredentials credentials(Keys keys) {
+  static AwsCredentials credentials(Keys keys) {
     Keys.StoreKey key = keys.storeKey();
     return AwsBasicCredentials.create(key.id(), key.secret());
   }

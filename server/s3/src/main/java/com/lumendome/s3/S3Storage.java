@@ -9,8 +9,6 @@ import com.lumendome.transport.http.HttpError;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.ReadableByteChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -31,8 +29,10 @@ import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -63,14 +63,19 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   private final Bucket bucket;
+  private final SdkHttpClient http;
   private final S3Client s3;
+  private final SignedGets gets;
 
   /** Pages come one after another, so the top is then listed by the ids' first digits at once. */
   private volatile boolean manyShows;
 
   private S3Storage(Bucket bucket, Keys keys, boolean patient) {
     this.bucket = bucket;
-    s3 = S3Clients.of(bucket, keys, patient);
+    S3ClientBuilder client = S3Clients.builder(bucket, keys, patient);
+    http = S3Clients.http().build();
+    s3 = client.httpClient(http).build();
+    gets = new SignedGets(bucket, keys, http);
   }
 
   /** For an origin: a call fails within a second if the store refuses it. */
@@ -148,18 +153,18 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
         });
   }
 
-  /** One GET, whose answer gives the file's size too. */
   @Override
   public OpenRange open(String path, String rangeHeader) throws IOException {
+    ObjectBody body = get(path, rangeHeader);
+    return new OpenRange(body.range, body);
+  }
+
+  /** One GET, whose answer gives the file's size too. */
+  private ObjectBody get(String path, String rangeHeader) throws IOException {
     ResponseInputStream<GetObjectResponse> body =
         find(
             path,
-            () ->
-                s3.getObject(
-                    r ->
-                        r.bucket(bucket.name())
-                            .key(key(path))
-                            .range(rangeHeader.isEmpty() ? null : rangeHeader)));
+            () -> gets.get(key(path), rangeHeader).orElseGet(() -> getBySdk(path, rangeHeader)));
     try {
       String part = body.response().contentRange();
       long size =
@@ -167,14 +172,22 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
               ? body.response().contentLength()
               : Long.parseLong(part.substring(part.indexOf('/') + 1));
       ByteRange range = ByteRange.of(rangeHeader, size);
-      ObjectBody bytes = new ObjectBody(body);
+      ObjectBody bytes = new ObjectBody(body, range);
       // HTTP lets a server answer a range with the whole file.
       bytes.skipNBytes(part == null ? range.start() : 0);
-      return new OpenRange(range, Channels.newChannel(bytes));
+      return bytes;
     } catch (IOException | RuntimeException e) {
       body.abort();
       throw e;
     }
+  }
+
+  private ResponseInputStream<GetObjectResponse> getBySdk(String path, String rangeHeader) {
+    return s3.getObject(
+        r ->
+            r.bucket(bucket.name())
+                .key(key(path))
+                .range(rangeHeader.isEmpty() ? null : rangeHeader));
   }
 
   /** Unlike a stream, this is tried again if the body is cut short. */
@@ -330,11 +343,12 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   @Override
   public void close() {
     s3.close();
+    http.close();
   }
 
   private byte[] read(SpanRun run) throws IOException {
-    try (ReadableByteChannel body = open(run.path(), run.range()).bytes()) {
-      return run.cutFrom(Channels.newInputStream(body));
+    try (ObjectBody body = get(run.path(), run.range())) {
+      return run.cutFrom(body);
     } catch (HttpError outside) {
       throw new EOFException(run.path() + " is too short");
     }

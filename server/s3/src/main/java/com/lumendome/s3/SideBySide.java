@@ -15,6 +15,9 @@ final class SideBySide {
 
   /** The results, in the items' order. */
   static <T, R> List<R> map(List<T> items, int atOnce, Call<T, R> call) throws IOException {
+    if (items.size() == 1) {
+      return List.of(call.with(items.getFirst()));
+    }
     try {
       return items.stream()
           .gather(Gatherers.mapConcurrent(atOnce, (T item) -> unchecked(call, item)))

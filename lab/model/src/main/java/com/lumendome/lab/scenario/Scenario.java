@@ -246,6 +246,7 @@ public record Scenario(
    * @param routed whether players ask the front door for their homes
    * @param bucketServers how many S3 servers hold the shows in a real run; with none, origins do
    * @param bucketCache whether sites reach the first of them through nginx
+   * @param bucketPrivate whether only origins read them
    * @param ticketUs if viewers buy their tickets as they join, how long one keeps a simulated
    *     origin busy
    */
@@ -257,6 +258,7 @@ public record Scenario(
       boolean routed,
       int bucketServers,
       boolean bucketCache,
+      boolean bucketPrivate,
       Optional<Integer> ticketUs) {
     public static final Backend DEFAULT = new Backend(1, 1, Cache.DEFAULT);
 
@@ -269,7 +271,16 @@ public record Scenario(
     }
 
     public Backend(int registrarGroups, int traceGroups, Cache cache, OriginLink originLink) {
-      this(registrarGroups, traceGroups, cache, originLink, false, 0, false, Optional.empty());
+      this(
+          registrarGroups,
+          traceGroups,
+          cache,
+          originLink,
+          false,
+          0,
+          false,
+          false,
+          Optional.empty());
     }
 
     public List<String> origins() {

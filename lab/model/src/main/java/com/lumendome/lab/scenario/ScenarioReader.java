@@ -70,6 +70,7 @@ public final class ScenarioReader {
         "ticket_us",
         "bucket_servers",
         "bucket_cache",
+        "bucket_private",
         "headset",
         "shows",
         "sites",
@@ -99,7 +100,11 @@ public final class ScenarioReader {
                 .map(count -> count.integer(0, MAX_BUCKET_SERVERS))
                 .orElse(0),
             root.find("bucket_cache").map(YamlValue::flag).orElse(false),
+            root.find("bucket_private").map(YamlValue::flag).orElse(false),
             root.find("ticket_us").map(us -> us.integer(1, 1_000_000)));
+    if (backend.bucketPrivate() && (backend.bucketServers() != 1 || backend.bucketCache())) {
+      throw root.get("bucket_private").error("it needs 'bucket_servers: 1', and no cache");
+    }
     if (backend.bucketCache() && backend.bucketServers() != 1) {
       throw root.get("bucket_cache").error("a cache needs 'bucket_servers: 1'");
     }

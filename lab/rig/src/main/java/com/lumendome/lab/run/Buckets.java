@@ -43,7 +43,8 @@ record Buckets(
         scenario.backend().bucketCache()
             ? List.of(URI.create("http://" + places.apply(BUCKET_CACHE).cluster()))
             : buckets.stream().map(Buckets::url).toList();
-    return new StoreSpec(urls, buckets.stream().findFirst());
+    return new StoreSpec(
+        scenario.backend().bucketPrivate() ? List.of() : urls, buckets.stream().findFirst());
   }
 
   private static URI url(StoreSpec.Bucket bucket) {

@@ -173,7 +173,7 @@ public final class Story {
             row.stream().map(id -> new Scenario.Site(id, linkMbps, beside(id))).toList(),
             viewers,
             faults,
-            new Scenario.Backend(1, 1, cache, OriginLink.NEAR, false, 0, false, ticketUs))
+            new Scenario.Backend(1, 1, cache, OriginLink.NEAR, false, 0, false, false, ticketUs))
         .steered(steering);
   }
 

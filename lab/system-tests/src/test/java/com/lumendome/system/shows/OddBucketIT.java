@@ -258,8 +258,8 @@ class OddBucketIT {
     gateway.mostAtOnce.set(0);
     gateway.manner =
         request -> {
-          // No read is answered until all have arrived.
-          while (request.contains(".pack") && gateway.mostAtOnce.get() < 160) {
+          // No read is answered until all have arrived, with that of the whole pack to keep it.
+          while (request.contains(".pack") && gateway.mostAtOnce.get() < 161) {
             Thread.sleep(20);
           }
           return null;
@@ -277,7 +277,7 @@ class OddBucketIT {
     for (int at = 0; at < 160; at++) {
       assertThat(reads.get(at).join()).isEqualTo(Arrays.copyOfRange(whole, at, at + 100));
     }
-    assertThat(gateway.requests).filteredOn(request -> request.contains(".pack")).hasSize(160);
+    assertThat(gateway.requests).filteredOn(request -> request.contains(".pack")).hasSize(161);
   }
 
   @Test

@@ -114,17 +114,22 @@ public record SegmentFiles(ShowFolder show, int segment) {
       boolean intact = index.digest().equals(indexDigest);
       for (int level = 0; intact && level < LEVELS; level++) {
         try (InputStream pack = files.open(level + ".pack")) {
-          for (int tile = 0; tile < TILES; tile++) {
-            intact &=
-                Digest.of(pack.readNBytes(index.size(tile, level)))
-                    .equals(index.tileDigest(tile, level));
-          }
-          intact &= pack.read() < 0;
+          intact = isIntact(pack, index, level);
         }
       }
       return intact;
     } catch (IOException | BadInputException damaged) {
       return false;
     }
+  }
+
+  static boolean isIntact(InputStream pack, SegmentIndex index, int level) throws IOException {
+    for (int tile = 0; tile < TILES; tile++) {
+      byte[] bytes = pack.readNBytes(index.size(tile, level));
+      if (!Digest.of(bytes).equals(index.tileDigest(tile, level))) {
+        return false;
+      }
+    }
+    return pack.read() < 0;
   }
 }

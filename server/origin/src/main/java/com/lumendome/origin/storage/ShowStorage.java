@@ -2,7 +2,6 @@ package com.lumendome.origin.storage;
 
 import com.lumendome.transport.http.ByteRange;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.channels.ReadableByteChannel;
 import java.nio.file.Path;
@@ -14,7 +13,7 @@ import java.util.OptionalInt;
  * Where published shows lie. A path is {@code <folder>/<file>}. Calls block, perhaps for ever, and
  * throw {@link java.nio.file.NoSuchFileException} only for what is surely not there.
  */
-public interface ShowStorage {
+public interface ShowStorage extends ShowReader {
   /** Some bytes of one file. */
   record Span(String path, long offset, int length) {}
 
@@ -57,21 +56,12 @@ public interface ShowStorage {
   /** One line, which changes if the folder is replaced, or gains or loses a segment. */
   String stamp(String folder) throws IOException;
 
-  /** Opens what a {@link ByteRange#asked} header names. The caller closes the bytes. */
-  OpenRange open(String path, String rangeHeader) throws IOException;
-
   /** For small files. */
   default byte[] read(String path) throws IOException {
     try (ReadableByteChannel bytes = open(path, "").bytes()) {
       return Channels.newInputStream(bytes).readAllBytes();
     }
   }
-
-  /**
-   * Puts the spans' bytes in the buffer, end to end. Throws {@link java.io.EOFException} if a file
-   * is too short.
-   */
-  void read(List<Span> spans, ByteBuffer out) throws IOException;
 
   /** For a file that nobody changes. */
   default void copy(String from, String to) throws IOException {

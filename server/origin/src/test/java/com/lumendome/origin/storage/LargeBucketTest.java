@@ -1,6 +1,7 @@
 package com.lumendome.origin.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -13,9 +14,11 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -48,6 +51,30 @@ class LargeBucketTest {
       assertThat(rig.refusal("origin1", "night 0").status()).isEqualTo(404);
       assertThat(rig.refusal("origin1", "night 9").status()).isEqualTo(404);
       assertThat(calls).allMatch(call -> call.contains(LatestPublish.PATH));
+    }
+  }
+
+  @Test
+  void aFileThatManyWantIsKeptAndGoesWithItsShow(@TempDir Path folder) throws Exception {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start("origin1", asBucket(rig.shows));
+      assertThat(rig.origins.shows()).hasSize(1);
+      Callable<byte[]> fetch =
+          () -> rig.operator.call("origin1", "GET", "/v1/shows/" + id + "/0/index", new byte[0]);
+      await()
+          .pollInterval(Duration.ofMillis(1))
+          .until(
+              () -> {
+                calls.clear();
+                fetch.call();
+                return calls.stream().noneMatch(call -> call.contains("0/index"));
+              });
+      assertThat(fetch.call()).isEqualTo(Files.readAllBytes(rig.shows.resolve(id + "/0/index")));
+
+      rig.unpublish(id);
+
+      assertThatThrownBy(fetch::call).hasMessageContaining("unpublished");
     }
   }
 
