@@ -71,7 +71,8 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
     diskLimitBytes = limits.diskBytes();
     fetchThreads = new FetchThreads(limits.linkBytesPerSecond());
     sources = new SourceClient(fetchThreads, thread, thread::gather);
-    disks = folders.stream().map(it -> new DiskThreads(new CacheFolder(it), thread)).toList();
+    disks =
+        folders.stream().map(it -> new DiskThreads(new CacheFolder(it), thread::gather)).toList();
     OffHeapSlabs slabs = new OffHeapSlabs(task -> afterReaders.execute(() -> thread.execute(task)));
     machine =
         new CacheMachine(

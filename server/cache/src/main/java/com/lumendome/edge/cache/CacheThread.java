@@ -39,7 +39,7 @@ final class CacheThread implements Executor, AutoCloseable {
   @Override
   public void execute(Runnable task) {
     if (!loop.isShuttingDown()) {
-      loop.execute(Background.guarded(() -> machine.join().run(MachineLoop.nowUs(), task)));
+      loop.execute(onMachine(task));
     }
   }
 
@@ -51,11 +51,23 @@ final class CacheThread implements Executor, AutoCloseable {
     }
   }
 
+  /** While tasks keep coming it returns by itself, so that nobody has to wake the thread. */
   private void runGathered() {
-    gathering.set(false);
-    for (Runnable task = gathered.poll(); task != null; task = gathered.poll()) {
-      execute(task);
+    if (gathered.isEmpty()) {
+      gathering.set(false);
+      if (gathered.isEmpty() || gathering.getAndSet(true)) {
+        return;
+      }
     }
+    // Only what is here now, or a busy site would never get to its tick.
+    for (int left = gathered.size(); left > 0; left--) {
+      onMachine(gathered.remove()).run();
+    }
+    loop.schedule(this::runGathered, GATHER_MS, MILLISECONDS);
+  }
+
+  private Runnable onMachine(Runnable task) {
+    return Background.guarded(() -> machine.join().run(MachineLoop.nowUs(), task));
   }
 
   @Override

@@ -10,7 +10,6 @@ import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
-import com.lumendome.media.HashTree;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Payload;
 import com.lumendome.media.SegmentIndex;
@@ -52,29 +51,26 @@ final class Verifier {
     return new Answer.Tiles(pieces);
   }
 
-  /** Of the index it uses only the sizes. */
+  /** Of the index it uses only the sizes, unless the piece is the base layer. */
   static void check(SegmentIndex index, int piece, Digest digest, Bytes bytes) {
     checkLength(bytes, Pieces.size(index, piece));
-    if (!digest.equals(piece == Pieces.BASE ? sealOfBase(index, bytes) : bytes.digest())) {
+    if (piece == Pieces.BASE) {
+      checkBase(index, bytes);
+    } else if (!digest.equals(bytes.digest())) {
       throw new BadInputException(
-          piece == Pieces.BASE
-              ? "the base layer is wrong"
-              : "tile "
-                  + Pieces.firstTile(piece)
-                  + " of level "
-                  + Pieces.level(piece)
-                  + " is wrong");
+          "tile " + Pieces.firstTile(piece) + " of level " + Pieces.level(piece) + " is wrong");
     }
   }
 
-  private static Digest sealOfBase(SegmentIndex index, Bytes layer) {
+  private static void checkBase(SegmentIndex index, Bytes layer) {
     ByteBuffer bytes = layer.buffer().slice();
-    List<Digest> tiles = new ArrayList<>(TILES);
     for (int tile = 0; tile < TILES; tile++) {
       int start = index.offset(tile, Grid.BASE_LEVEL);
-      tiles.add(Digest.of(bytes.limit(start + index.size(tile, Grid.BASE_LEVEL)).position(start)));
+      bytes.limit(start + index.size(tile, Grid.BASE_LEVEL)).position(start);
+      if (!Digest.of(bytes).equals(index.tileDigest(tile, Grid.BASE_LEVEL))) {
+        throw new BadInputException("the base layer is wrong");
+      }
     }
-    return new HashTree(tiles).root();
   }
 
   private static void checkLength(Bytes bytes, int length) {

@@ -17,8 +17,7 @@ public sealed interface Wanted {
   /**
    * Pieces of a segment whose index is known.
    *
-   * @param index its hash trees may have been lent, and be gone. Only a write of the base layer
-   *     needs them
+   * @param index its hash trees may have been lent, and be gone. Only the base layer needs them
    * @param digests each piece's {@link Pieces#digest}
    */
   record Tiles(Digest show, int segment, SegmentIndex index, Pieces which, List<Digest> digests)
