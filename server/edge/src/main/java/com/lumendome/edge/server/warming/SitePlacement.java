@@ -80,7 +80,20 @@ public final class SitePlacement implements AutoCloseable {
     return new MirroredShow(
         entry.unpublished() ? 0 : share,
         Answers.await(cache.lacksRoomToMirror(show)),
-        catalogue(log).stream().anyMatch(it -> it.show().equals(show)));
+        isInCatalogue(entry));
+  }
+
+  private boolean isInCatalogue(ShowEntry show) {
+    return onSale(log.part(ShowCatalogue.KIND), show.title())
+            .anyMatch(it -> it.id().equals(show.id()))
+        || (show.sellable()
+            && log.part(PlacementState.KIND).watched().stream()
+                .anyMatch(it -> it.show().equals(show.id())));
+  }
+
+  private static Stream<ShowEntry> onSale(ShowCatalogue catalogue, String title) {
+    return catalogue.onSale(title).stream()
+        .flatMap(it -> Stream.concat(Stream.of(it), catalogue.twinOf(it).stream()));
   }
 
   /**
@@ -97,8 +110,7 @@ public final class SitePlacement implements AutoCloseable {
         sellable.stream()
             .map(ShowEntry::title)
             .distinct()
-            .flatMap(title -> catalogue.onSale(title).stream())
-            .flatMap(it -> Stream.concat(Stream.of(it), catalogue.twinOf(it).stream()));
+            .flatMap(title -> onSale(catalogue, title));
     return Stream.concat(onSale, sellable.stream().filter(it -> watched.containsKey(it.id())))
         .distinct()
         .sorted(Comparator.comparingDouble(it -> -watched.getOrDefault(it.id(), 0.0)))
