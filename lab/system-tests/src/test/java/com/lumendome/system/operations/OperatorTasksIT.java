@@ -87,7 +87,12 @@ class OperatorTasksIT {
           (request, needed) ->
               assertThat(refusal(token, request))
                   .as("%s with %s", request, held)
-                  .isEqualTo(held == Privilege.OPERATOR || held == needed ? 0 : 403));
+                  .isEqualTo(
+                      held == Privilege.OPERATOR
+                              || held == needed
+                              || (held == Privilege.REPORTS && needed == Privilege.METRICS)
+                          ? 0
+                          : 403));
     }
 
     String old = token(Privilege.METRICS);

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +31,7 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
 
   public static final String PATH = "/v1/viewings";
 
+  private static final Pattern PLAIN_VIEWER = Pattern.compile("\"viewer\":\"([^\"\\\\]*+)\"");
   private static final String UNTITLED = "\"title\":\"\"";
 
   /** Some of all viewers, by the hash of their names. All lines of a viewing are in one slice. */
@@ -151,6 +154,14 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
     String named = viewer.isEmpty() ? show : viewer;
     String quoted = named.isEmpty() ? "" : new String(Json.write(named), UTF_8);
     String asId = quoted.toLowerCase(Locale.ROOT);
-    return line -> line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED);
+    return line ->
+        (line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED))
+            && mayBeInSlice(line);
+  }
+
+  /** Each page reads all lines again. A name with an escape is left for the parser. */
+  private boolean mayBeInSlice(String line) {
+    Matcher name = PLAIN_VIEWER.matcher(line);
+    return viewers.equals(Slice.ALL) || !name.find() || viewers.has(name.group(1));
   }
 }
