@@ -14,6 +14,20 @@
 | Where does a heat map come from? | The crowd maps, asked through the store's usual queue | A pass over all traces would be exact, and would read 63 GB for a two-hour premiere. Fifteen viewers give nearly all of [a map's gain](crowd-maps.md), and a map has up to 48 |
 | May monitoring see heat maps? | Yes | They name nobody, and the dashboard, which runs on that credential, already shows where the present crowd looks |
 
+## Times
+
+Two sites held 100,000 records each, of a two-hour show with 24 songs. All ten nodes shared five cores. Each figure is the range of three requests.
+
+| Request | At first | With other pages' lines skipped unparsed |
+|---|---|---|
+| One viewer's viewings | 0.3 to 0.6 s | 0.3 to 0.7 s |
+| The first page of all viewings | 3.4 to 4.5 s | 1.5 to 2.9 s |
+| Plays of each song, in 16 pages | 35 to 41 s | 11 to 14 s |
+| A refund | 0.04 to 0.11 s | 0.06 to 0.20 s |
+| 900 s of heat maps, with no traces to read | 0.1 to 0.5 s | 0.1 to 0.2 s |
+
+The cost of a count still grows with the square of the records, since each page reads them all. More sites share that work. Heat maps of a store with traces, a catalogue of 1,000 shows and a fleet of 240 sites were not timed.
+
 ## A wrong guess
 
 The dashboard's test expected the tile at the middle of everybody's gaze to be the brightest. A share is of the screen, whose rim is stretched, so for a crowd that all look the same way the middle tile had under 60% of the largest share.
