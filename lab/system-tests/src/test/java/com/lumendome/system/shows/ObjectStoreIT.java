@@ -31,6 +31,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -132,7 +133,9 @@ class ObjectStoreIT {
         .isTrue();
     assertThat(new StoredCopy(minio.storage, renamed).requireIntact(_ -> {}).manifest().title())
         .isEqualTo("renamed");
-    assertThat(new PlainFolder(new StoredCopy(minio.storage, renamed)).hasEveryFile()).isTrue();
+    for (String show : List.of(mixed, renamed)) {
+      assertThat(new PlainFolder(new StoredCopy(minio.storage, show)).hasEveryFile()).isTrue();
+    }
     assertThat(lumen(0, "about", "renamed")).contains("every 4 s", "plain rendition: yes");
   }
 

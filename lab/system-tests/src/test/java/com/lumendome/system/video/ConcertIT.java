@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,7 +79,7 @@ class ConcertIT {
     make("cover.png", "-f lavfi -i testsrc2=64x64 -frames:v 1 -c:v png -f image2pipe");
     make(
         "film.mkv",
-        "-f lavfi -i smptebars=384x192:rate=%d:duration=%d %s -i words.srt -i chapters -map 0 -map 1 -map 2 -map_chapters 3"
+        "-f lavfi -i smptebars=384x192:rate=%d:duration=%d,drawbox=w=8:h=8:t=fill:c=white:enable=lt(t\\,8) %s -i words.srt -i chapters -map 0 -map 1 -map 2 -map_chapters 3"
                 .formatted(FRAME_RATE, SECONDS, TONE.formatted(PITCH))
             + " -attach cover.png -metadata:s:t mimetype=image/png -metadata:s:s language=nor"
             + " -c:v libx264 -qp 0 -preset ultrafast -c:a pcm_s16le -f matroska");
@@ -164,6 +165,19 @@ class ConcertIT {
         .contains("0:00:04-0:00:12 Café <3")
         .doesNotContain("Uncleared");
     assertPlaysToItsEnd("cut");
+
+    String frames = " -map 0:v:2 -fps_mode passthrough -pix_fmt gray -f rawvideo";
+    byte[] all = ffmpeg.run("-i " + club.lumen(0, "ticket", "oslo", "dan", "--plain") + frames);
+    String plain = "-xerror -i " + club.lumen(0, "ticket", "cut", "dan", "--plain");
+    assertThat(ffmpeg.run(plain + frames))
+        .hasSize(all.length * 3 / 4)
+        .startsWith(Arrays.copyOf(all, all.length / 4))
+        .endsWith(Arrays.copyOfRange(all, all.length / 2, all.length));
+    ShortBuffer heard =
+        ByteBuffer.wrap(ffmpeg.run(plain + " -map 0:a:0 -af pan=mono|c0=c0 -f s16be"))
+            .asShortBuffer();
+    assertThat(heard.limit() / 48_000.0).isCloseTo(12, Offset.offset(0.5));
+    assertThat(worstJolt(heard)).isLessThan(CLICK);
   }
 
   @Test

@@ -182,7 +182,9 @@ final class Publication implements AutoCloseable {
   void commit(ShowStorage storage, Copy copy, AboutDraft draft) throws IOException {
     StoredCopy stored = new StoredCopy(storage, copy.folder());
     try {
-      Stills.addThumbnails(stored, draft);
+      if (copy.film() != null) {
+ Stills.addThumbnails(stored, draft);
+ }
     } catch (Ffmpeg.Failure e) {
       notes.accept("the show gets no thumbnails, since ffmpeg says: " + e.getMessage());
     }

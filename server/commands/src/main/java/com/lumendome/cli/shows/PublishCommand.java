@@ -36,6 +36,7 @@ import com.lumendome.packager.about.FilmNotes;
 import com.lumendome.packager.correct.Correction;
 import com.lumendome.packager.correct.Cut;
 import com.lumendome.packager.correct.NewSound;
+import com.lumendome.packager.correct.PlainCorrection;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.s3.S3Storage;
 import com.lumendome.s3.ShowUpload;
@@ -240,6 +241,7 @@ public final class PublishCommand implements Callable<Integer> {
     List<Correction> makers =
         old.encodings().stream().map(it -> new Correction(it, title, cut, sound, source)).toList();
     AboutDraft notes = old.notesAfter(cut);
+    PlainCorrection rendition = old.about().plain() ? new PlainCorrection(old.sold(), cut) : null;
     List<Copy> made = new ArrayList<>();
     for (Correction maker : makers) {
       Av1Rule rule = made.isEmpty() ? rule(maker, storage, publication) : Av1Rule.NEVER;
@@ -247,12 +249,15 @@ public final class PublishCommand implements Callable<Integer> {
           storage instanceof S3Storage store
               ? correctInBucket(maker, rule, cluster, store, publication)
               : write(maker, (FolderStorage) storage, rule);
-      if (made.isEmpty() && old.about().plain()) {
-        if (maker.isRetitling()
-            && new PlainFolder(old.sold()).copyTo(new StoredCopy(storage, copy.folder()))) {
+      if (made.isEmpty() && rendition != null) {
+        FolderStorage shelf =
+            storage instanceof FolderStorage shows
+                ? shows
+                : new FolderStorage(LocalLeftovers.uploadFolder(cluster));
+        String work = (storage.isBucket() ? "" : copy.folder() + "/") + ".plain-" + copy.id();
+        if (rendition.addTo(
+            new StoredCopy(storage, copy.folder()), maker.isRetitling(), shelf, work)) {
           notes.hasPlainRendition();
-        } else {
-          note("the new show has no plain rendition, which can only be made from a film");
         }
       }
       publication.commit(storage, copy, made.isEmpty() ? notes : new AboutDraft());

@@ -19,7 +19,7 @@ public record PlainFolder(StoredCopy copy) {
   /** Empty if there is none, or it is damaged. */
   public Optional<PlainLadder> ladder() throws IOException {
     try {
-      return Optional.of(Json.read(copy.read(NAME + "/" + LADDER), PlainLadder.class));
+      return Optional.of(Json.read(read(LADDER), PlainLadder.class));
     } catch (NoSuchFileException | BadInputException e) {
       return Optional.empty();
     }
@@ -52,6 +52,10 @@ public record PlainFolder(StoredCopy copy) {
       other.write(name, copy.read(name));
     }
     return true;
+  }
+
+  public byte[] read(String file) throws IOException {
+    return copy.storage().read(pathOf(file));
   }
 
   String pathOf(String file) {

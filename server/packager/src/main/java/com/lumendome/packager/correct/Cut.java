@@ -93,6 +93,16 @@ public record Cut(List<ShowRange> kept, int sourceSeconds) {
                             .formatted(step, roundedInwards(step))));
   }
 
+  /** Refuses a cut that a plain rendition cannot follow, but for its last seconds. */
+  void requireSegmentsOf(int step) {
+    if (IntStream.range(0, seconds())
+        .anyMatch(it -> hasSeamAt(it) && (it % step != 0 || sourceOf(it) % step != 0))) {
+      throw new BadInputException(
+          "this show's plain rendition can be cut only every %d s; the nearest that keeps no more is --keep-seconds %s"
+              .formatted(step, roundedInwards(step)));
+    }
+  }
+
   private String roundedInwards(int step) {
     return kept.stream()
         .map(

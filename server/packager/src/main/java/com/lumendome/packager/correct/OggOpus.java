@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.VideoFormat;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -19,15 +21,25 @@ public final class OggOpus {
 
   private static final String NO_TAGS = "OpusTags\0\0\0\0\0\0\0\0";
 
-  private OggOpus() {}
+  private final OutputStream out;
+  private int pages;
 
-  public static byte[] of(List<ByteBuffer> packets) {
-    ByteArrayOutputStream ogg = new ByteArrayOutputStream();
-    ogg.writeBytes(page(0, StandardCharsets.ISO_8859_1.encode(HEAD)));
-    ogg.writeBytes(page(1, StandardCharsets.ISO_8859_1.encode(NO_TAGS)));
-    for (int i = 0; i < packets.size(); i++) {
-      ogg.writeBytes(page(2 + i, packets.get(i).duplicate()));
+  OggOpus(OutputStream out) throws IOException {
+    this.out = out;
+    add(
+        List.of(
+            StandardCharsets.ISO_8859_1.encode(HEAD), StandardCharsets.ISO_8859_1.encode(NO_TAGS)));
+  }
+
+  void add(List<ByteBuffer> packets) throws IOException {
+    for (ByteBuffer packet : packets) {
+      out.write(page(pages++, packet.duplicate()));
     }
+  }
+
+  public static byte[] of(List<ByteBuffer> packets) throws IOException {
+    ByteArrayOutputStream ogg = new ByteArrayOutputStream();
+    new OggOpus(ogg).add(packets);
     return ogg.toByteArray();
   }
 

@@ -101,7 +101,8 @@ public record SoundTrack(Path file, int packetBytes, String errors) {
   public static void writeAac(SourceVideo video, SourceSound sound, int seconds, Path file)
       throws IOException {
     Ffmpeg.Command encoder =
-        inStep("apad=whole_dur=" + seconds).options("-c:a aac -b:a 192k %s", file.getFileName());
+        inStep("apad=whole_dur=" + seconds)
+            .options("%s %s", PlainOutput.SOUND_OPTIONS, file.getFileName());
     var _ = decodeInto(encoder, video, sound, 0, seconds, AtomicFiles.folderOf(file));
   }
 
