@@ -164,3 +164,6 @@ the fix, what was tried in vain, and its test.
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
 | [A steady clock](steady-clock.md) | Three registrars' wall clocks set an origin's time, which then runs on the monotonic clock |
 | [Saving every trace](every-trace-saved.md) | An edge takes its whole audience's last chunks in half a second, and a player gives other sites a turn |
+| [A ticket's terms](ticket-terms.md) | Cameras, a range, an end and countries are claims, which a pass holds whole |
+| [Notes and corrections](show-notes.md) | The log names a show's notes and its folder holds them; a correction links pictures and encodes only the sound that changes |
+| [The plain rendition](plain-rendition.md) | Each segment's request is judged, and redirected to a path that a CDN shares |

@@ -244,3 +244,9 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | Test | Change | Why |
 |---|---|---|
 | `MapChangeTest.theOldMapIsOutOfServiceBeforeTheNewOneGrants` | Its sites go by the first group, as they do until an upgrade ends. What it asserts is unchanged | After that the log keeps two lists apart, which `GroupFaultsTest` and `LostGroupTest` check. That rule can be overruled by a false `--stopped`, which the old one could not |
+
+## A film's notes
+
+| Old | Successor | Why |
+|---|---|---|
+| `ConversionsTest.soAreChaptersAndCoverArt`, and the line on a subtitle track in that class | `ConcertIT.aTicketForASongBringsOnlyThatSongsNotes` | They promised a warning that these are dropped. They are now kept, and the successor reads each from a site. It has a Matroska film only, where the old test also had an MP4 |

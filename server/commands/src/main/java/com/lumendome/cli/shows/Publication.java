@@ -183,8 +183,8 @@ final class Publication implements AutoCloseable {
     StoredCopy stored = new StoredCopy(storage, copy.folder());
     try {
       if (copy.film() != null) {
- Stills.addThumbnails(stored, draft);
- }
+        Stills.addThumbnails(stored, draft);
+      }
     } catch (Ffmpeg.Failure e) {
       notes.accept("the show gets no thumbnails, since ffmpeg says: " + e.getMessage());
     }
