@@ -180,6 +180,7 @@ final class WaitingLine {
     if (nowUs >= sweepAtUs) {
       sweepAtUs = nowUs + SWEEP_EVERY_US;
       line.values().removeIf(waiter -> waiter.isGone(nowUs));
+      line.values().forEach(waiter -> waiter.refused.inUse().sendOwedPass());
       if (line.size() > called) {
         roster.dismissFinished(line.size() - called, nowUs - LAST_UPLOAD_US);
       }

@@ -20,6 +20,7 @@ import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.Renewed;
 import com.lumendome.protocol.SiteMessage.ShowingStart;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.SiteMessage.YourTurn;
@@ -58,6 +59,16 @@ class WaitingViewersTest {
     assertThat(isRefused(ask("newcomer"))).isTrue();
     assertThat(isRefused(ask("second"))).isTrue();
     assertThat(isRefused(ask("first"))).isFalse();
+  }
+
+  @Test
+  void aViewerInLineGetsItsPassSoThatAReloadOutlastsItsTicket() {
+    fill();
+    Viewer first = ask("first");
+    rig.site.send(first.session, new Renewed("pass"));
+    rig.run(2_500);
+
+    assertThat(first.got(Renewed.class)).hasSize(1);
   }
 
   @Test

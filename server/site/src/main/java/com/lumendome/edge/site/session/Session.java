@@ -267,8 +267,11 @@ public final class Session {
     }
   }
 
-  /** A viewer that waits for its welcome gets no bursts, and its ticket may expire meanwhile. */
-  void sendOwedPass() {
+  /** A viewer that waits for a place or a welcome gets no bursts, and its ticket may expire. */
+  public void sendOwedPass() {
+    if (owedNotices.isEmpty() || !open()) {
+      return;
+    }
     owedNotices.stream().filter(SiteMessage.Renewed.class::isInstance).forEach(outbox::sendNow);
     owedNotices = owedNotices.stream().filter(it -> !(it instanceof SiteMessage.Renewed)).toList();
   }
