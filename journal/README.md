@@ -94,6 +94,7 @@ the fix, what was tried in vain, and its test.
 | [Fair bench](fair-bench.md) | Mix predictors and allocators, repeat over seeds, and play fewer links |
 | [Making `compare` faster](compare-speed.md) | Small auctions, a pruned planner and huge pages, with the same results |
 | [Embedding](embedding.md) | One script with its workers inside, in a shadow root, and our page as one more host |
+| [Cameras](cameras.md) | Switch by dialing again, and play the old camera from its buffer meanwhile |
 | [Browser video](browser-video.md) | Decode in a worker, never mix two instants, and port the predictor whole |
 | [One player](one-player.md) | Compile the Java player for the browser, and hash in Java |
 | [True records](true-records.md) | Score what was drawn, answer a goodbye with a report, and blame no site for a device |

@@ -24,8 +24,11 @@ FILES = {
     "/shop.css": (HERE / "shop.css", "text/css"),
     "/lumen.js": (options.web / "lumen.js", "text/javascript"),
 }
-# All that the player needs of a page's policy. Name your sites in place of the schemes.
-POLICY = "default-src 'self'; worker-src blob:; connect-src 'self' ws: wss: http: https:"
+# All that the player needs of a page's policy. Name your hosts in place of the schemes.
+POLICY = (
+    "default-src 'self'; worker-src blob:; "
+    "connect-src 'self' ws: wss: http: https:; media-src http: https:"
+)
 MOST_NAME_BYTES = 128
 
 

@@ -17,6 +17,8 @@ export interface WebSetup {
   inShowing: boolean;
   routed: boolean;
   positionMs: number;
+  cameras: string[];
+  camera: number;
   fromS: number;
   untilS: number;
 }
@@ -27,11 +29,14 @@ export interface WebHost {
   hangUp(socket: number): void;
   whyUndecodable(video: VideoFormat): string;
   welcomed(title: string, durationMs: number, video: VideoFormat | null): void;
+  fetching(camera: number): void;
+  showing(camera: number): void;
+  cameraRefused(camera: number): void;
   baseReady(segment: number, bytes: Signed): void;
   tileReady(segment: number, position: number, level: number, bytes: Signed): void;
   dismissed(reason: Reason, cause: string): void;
   distrusted(kind: 'bad-media' | 'bad-site', cause: string): void;
-  chunkQueued(key: string, bytes: Signed): void;
+  chunkQueued(key: string, camera: number, bytes: Signed): void;
   chunkSettled(key: string, saved: boolean): void;
   failed(reason: 'bad-ticket' | 'bad-message' | 'unknown-show' | 'superseded' | 'unsupported-codec', cause: string): void;
 }
@@ -68,8 +73,9 @@ export class WebPlayer {
   pause(paused: boolean, nowMs: number): void;
   seen(isSeen: boolean, nowMs: number): void;
   seek(positionMs: number, nowMs: number): void;
+  switchCamera(camera: number, nowMs: number): void;
   limitTiles(count: number): void;
-  restore(chunk: Signed): boolean;
+  restore(chunk: Signed, camera: number): boolean;
   prepareToEnd(nowMs: number): void;
   leave(nowMs: number): void;
   close(): void;

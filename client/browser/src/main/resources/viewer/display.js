@@ -1,28 +1,38 @@
 import { ViewerError } from './error.js';
+import { PlainSurface } from './plain/surface.js';
 import { Stadium } from './stadium.js';
 import { Playback } from './video/playback.js';
+import { Speaker } from './video/speaker.js';
 import { Headset } from './xr/headset.js';
 
 /** @import { Look } from './look.js' */
-/** @import { Player } from './player.js' */
+/** @import { PlainStream } from './plain/stream.js' */
+/** @import { Player, Reel } from './player.js' */
 /** @import { Scene } from './scene.js' */
 /** @import { Choices } from './ui/choices.js' */
 /** @import { Controls } from './ui/controls.js' */
 /** @import { Figures } from './ui/figures.js' */
 /** @import { Messages } from './ui/messages.js' */
+/** @import { Programme } from './ui/programme.js' */
 /** @import { View } from './ui/view.js' */
 /** @import { VolumeControl } from './ui/volume.js' */
 /** @import { Decoders } from './video/decoders.js' */
-/** @import { VideoFormat } from './video/format.js' */
-/** @typedef {{view: View, messages: Messages, player: Player, decoders: Decoders, scene: Scene, look: Look, controls: Controls, volume: VolumeControl, choices: Choices, figures: Figures}} Parts */
+/** @typedef {{view: View, messages: Messages, player: Player, decoders: Decoders, scene: Scene, look: Look, controls: Controls, volume: VolumeControl, choices: Choices, figures: Figures, programme: Programme}} Parts */
 
 /** Shows what the player holds, on the screen or in a headset: a real show's video, or else the drawn stadium. */
 export class Display {
-  /** @type {Playback | undefined} */
-  playback;
+  /** What is on screen. @type {{reel: Reel, playback?: Playback} | undefined} */
+  #shown;
+
+  /** Another camera, which is decoded beside that until it can take over. @type {{reel: Reel, playback?: Playback} | undefined} */
+  #next;
+
+  /** @type {Speaker | undefined} */
+  #speaker;
 
   /** @type {Stadium | undefined} */
   #stadium;
+  #showsPlain = false;
   #parts;
   #headset;
 
@@ -32,7 +42,7 @@ export class Display {
     this.#parts = parts;
     this.#headset = new Headset(parts, () => this.#beforeDraw());
     view.signal.addEventListener('abort', () => {
-      this.playback?.close();
+      this.#closeDecoders();
       this.#headset.leave();
     });
     const draw = () => {
@@ -45,30 +55,78 @@ export class Display {
     draw();
   }
 
+  get description() {
+    return this.#showsPlain ? 'The plain rendition, since this browser cannot decode tiles.' : this.#playback?.description;
+  }
+
+  get #playback() {
+    return this.#shown?.playback;
+  }
+
+  /** The one that is on screen. */
+  get camera() {
+    const { plain, shown } = this.#parts.player;
+    return plain?.shown ?? (this.#shown?.reel ?? shown).camera;
+  }
+
   get isUnseen() {
     return this.#headset.isUnseen || this.#parts.scene.isLost;
   }
 
   /** Decoders and sound must keep up even when frames are drawn seldom. @param {number} nowMs to which the playhead has been advanced */
   follow(nowMs) {
-    const { view, player, scene, look } = this.#parts;
-    const { playhead, buffer, video } = player;
+    const { view, player, look } = this.#parts;
+    const { playhead, fetched } = player;
     if (view.signal.aborted) return;
     if (player.failure) {
-      this.playback?.sound?.stop();
+      for (const it of [this.#shown, this.#next]) it?.playback?.sound?.stop();
       this.#headset.leave(); // The reason is on the page.
-    } else if (video) {
-      if (!this.playback) this.#open(video);
-      this.playback?.follow(playhead, look, nowMs);
-      if (this.playback) player.limitTiles(this.playback.film.mostTiles);
-      player.stop(this.playback?.film.failure);
-    } else if (player.title) {
-      if (!this.#stadium) {
-        this.#stadium = new Stadium();
-        scene.show(this.#stadium);
-      }
-      this.#stadium.levels = buffer.levels(playhead.segment) ?? this.#stadium.levels;
+      return;
     }
+    if (player.plain) return this.#showPlain(player.plain);
+    if (this.#next?.reel !== fetched) {
+      this.#next?.playback?.close();
+      const isKnown = fetched.video || fetched.buffer.base(playhead.segment);
+      this.#next = isKnown && fetched !== this.#shown?.reel ? { reel: fetched, playback: this.#open(fetched) } : undefined;
+    }
+    this.#speaker?.follow(playhead, look, nowMs);
+    for (const it of [this.#shown, this.#next]) {
+      it?.playback?.follow(playhead, look, nowMs);
+      player.stop(it?.playback?.film.failure);
+    }
+    if (this.#next?.reel === player.shown) this.#switchIfReady(this.#next);
+    if (this.#playback) player.limitTiles(this.#playback.film.mostTiles);
+    else if (this.#stadium) this.#stadium.levels = this.#shown?.reel.buffer.levels(playhead.segment) ?? this.#stadium.levels;
+  }
+
+  /** Each camera has a surface of its own, so no picture can hold tiles of two. @param {{reel: Reel, playback?: Playback}} next */
+  #switchIfReady(next) {
+    const [old, { playback }, { scene, player }] = [this.#playback, next, this.#parts];
+    if (player.failure || (playback && old && !playback.canReplace(old))) return;
+    if (playback) {
+      playback.takeOver(old);
+      scene.show(playback.surface);
+    } else if (old || !this.#stadium) {
+      old?.close();
+      this.#stadium = new Stadium();
+      scene.show(this.#stadium);
+    }
+    [this.#shown, this.#next] = [next, undefined];
+  }
+
+  /** @param {PlainStream} plain */
+  #showPlain(plain) {
+    if (this.#showsPlain) return;
+    this.#showsPlain = true;
+    this.#closeDecoders();
+    this.#parts.scene.show(new PlainSurface(plain.video));
+    this.#parts.volume.control(plain);
+  }
+
+  #closeDecoders() {
+    for (const it of [this.#shown, this.#next]) it?.playback?.close();
+    this.#speaker?.context.close();
+    this.#shown = this.#next = this.#speaker = undefined;
   }
 
   #beforeDraw() {
@@ -77,15 +135,18 @@ export class Display {
     this.follow(nowMs);
   }
 
-  /** @param {VideoFormat} format */
-  #open(format) {
-    const { player, decoders, scene, volume } = this.#parts;
+  /** @param {Reel} reel */
+  #open({ video, buffer }) {
+    const { player, decoders, volume } = this.#parts;
     try {
-      this.playback = new Playback(format, /** @type {VideoDecoderConfig} */ (decoders.config(format)), player.buffer);
-      scene.show(this.playback.surface);
-      if (this.playback.sound) volume.control(this.playback.sound);
+      if (video?.sound && !this.#speaker) {
+        this.#speaker = new Speaker();
+        volume.control(this.#speaker);
+      }
+      return video && new Playback(video, /** @type {VideoDecoderConfig} */ (decoders.config(video)), buffer, video.sound ? this.#speaker : undefined);
     } catch (error) {
       player.stop(new ViewerError('no-codec', String(error)));
+      return undefined;
     }
   }
 }

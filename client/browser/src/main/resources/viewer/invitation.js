@@ -3,7 +3,7 @@
 import { fromBase64Url, utf8 } from './bytes.js';
 import { ViewerError } from './error.js';
 
-/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, startsAtMs?: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean, fromS?: number, untilS?: number}} Invitation */
+/** @typedef {{ticket: string, viewer: string, show: string, twin?: string, opensAtMs: number, startsAtMs?: number, sites: string[], refuges?: string[], routed?: boolean, inShowing?: boolean, cameras?: {id: string, av1?: string}[], fromS?: number, untilS?: number}} Invitation */
 
 const LOOPBACK = /^(localhost|127(\.\d+){3}|\[::1\])$/;
 
@@ -33,10 +33,11 @@ export function isSafeAddress(address) {
 /** @param {string} ticket */
 function claims(ticket) {
   try {
-    const { sub, show, twin, showing, nbf, start_ms: startMs, from_s: fromS = 0, until_s: untilS = 0 } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
-    if (![show, twin ?? show].every(id => /^[0-9a-f]{64}$/.test(id))) throw new Error('no show');
+    const { sub, show, twin, showing, nbf, start_ms: startMs, from_s: fromS = 0, until_s: untilS = 0, cameras = [] } = JSON.parse(utf8(fromBase64Url(ticket.split('.')[1])));
+    const further = cameras.flatMap((/** @type {{id: string, av1?: string}} */ { id, av1 = id }) => [id, av1]);
+    if (![show, twin ?? show, ...further].every(id => /^[0-9a-f]{64}$/.test(id))) throw new Error('no show');
     if (![fromS, untilS].every(Number.isInteger)) throw new Error('no range');
-    return { fromS, untilS, viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
+    return { cameras, fromS, untilS, viewer: String(sub), show: String(show), twin: twin && String(twin), inShowing: Boolean(showing), opensAtMs: new Date(1000 * nbf).getTime() || 0, startsAtMs: new Date(startMs).getTime() || undefined };
   } catch {
     throw new ViewerError('bad-ticket', 'The ticket cannot be read.');
   }

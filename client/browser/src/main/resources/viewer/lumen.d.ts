@@ -21,6 +21,12 @@ export interface PlayerError {
   message: string;
 }
 
+export interface Song {
+  title: string;
+  fromMs: number;
+  untilMs: number;
+}
+
 /** Holds one value for this tab, through a reload. */
 export interface TabState {
   get(): unknown;
@@ -39,12 +45,16 @@ export interface Options {
   /** A watch link, in place of the four above. One with no fragment stands for what this browser last watched. */
   link?: string;
 
-  /** These five default to how this viewer left this show. */
+  /** These default to how this viewer left this show. */
   startMs?: number;
   gaze?: Gaze;
   paused?: boolean;
   volume?: number;
   muted?: boolean;
+  /** From 0. One that the ticket lacks counts as 0. */
+  camera?: number;
+  /** A language, or '' for none. */
+  captions?: string;
 
   /** In place of the show's own. */
   title?: string;
@@ -64,8 +74,9 @@ export interface Options {
   tabState?: TabState;
 }
 
-/** Each says that the property of its name has changed: `timeupdate` the position, and `restart` none. */
-export type EventName = 'statechange' | 'timeupdate' | 'titlechange' | 'lookchange' | 'volumechange' | 'error' | 'restart';
+/** Each says that the property of its name has changed: `timeupdate` the position, `noteschange` the lists of cameras, songs and languages, and `restart` none. */
+export type EventName =
+  | 'statechange' | 'timeupdate' | 'titlechange' | 'lookchange' | 'volumechange' | 'camerachange' | 'noteschange' | 'songchange' | 'captionchange' | 'error' | 'restart';
 
 export interface Player extends EventTarget {
   readonly state: State;
@@ -81,6 +92,19 @@ export interface Player extends EventTarget {
   /** From 0 to 1. */
   volume: number;
   muted: boolean;
+  /** The titles of the ticket's cameras. */
+  readonly cameras: string[];
+  /** The one on screen, from 0. */
+  readonly camera: number;
+  /** The set list, and the song that plays. */
+  readonly songs: Song[];
+  readonly song: Song | undefined;
+  /** Those that the show has captions in, such as `en`. */
+  readonly languages: string[];
+  /** One of them, or '' for none. */
+  captions: string;
+  /** The words on screen. Show them as text. */
+  readonly caption: string;
 
   /** At the end, it plays again from the start. */
   play(): void;
@@ -89,6 +113,8 @@ export interface Player extends EventTarget {
   seek(positionMs: number): void;
   /** What is left out stays as it is. In a headset, the head decides. */
   look(to: Partial<Gaze> & { zoom?: number }): void;
+  /** The present camera plays until that one can go on from the same frame. */
+  switchCamera(camera: number): void;
   /** Begins anew where the viewer was, as the button of a message does. A listener of `restart` can prevent that. */
   restart(): void;
   /** Ends the viewing, and takes the player out of its element. */

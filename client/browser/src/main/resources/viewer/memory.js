@@ -10,7 +10,7 @@ import { dropOthersChunks, keepChunk, keptChunks } from './unsaved.js';
 /** @import { TabState } from './lumen.js' */
 /** @import { Pose } from './sphere.js' */
 /** @import { Loudness } from './ui/volume.js' */
-/** @typedef {{pass: string, heardOf: string[], lastSite?: string, unsaved: string[], positionMs: number, paused?: boolean, gaze: Pose, loudness: Loudness}} Progress */
+/** @typedef {{pass: string, heardOf: string[], lastSite?: string, unsaved: string[], positionMs: number, paused?: boolean, camera?: number, language?: string, gaze: Pose, loudness: Loudness}} Progress */
 /** @typedef {Invitation & Progress & {savedAtMs: number, placedAtMs: number}} Viewing */
 
 const PREFIX = 'lumen-viewing ';
@@ -32,6 +32,8 @@ export function recall(asked, tab) {
     heardOf: same?.heardOf ?? [],
     lastSite: own?.ticket === link.ticket ? own.lastSite : '',
     unsaved: [...new Set([...keptChunks(link), ...hers.flatMap(({ unsaved }) => unsaved)])],
+    camera: same?.camera !== undefined && link.cameras?.[same.camera - 1] ? same.camera : 0,
+    language: String(all.at(0)?.language ?? ''),
     positionMs: place?.positionMs ?? 0,
     paused: !asked && own?.paused === true,
     gaze: place?.gaze ?? { yaw: 0, pitch: 0 },
@@ -75,7 +77,7 @@ function write(viewing, changes, tab, moved = false) {
 function dropOldest() {
   const dropped = viewings().slice(VIEWINGS_KEPT);
   for (const { ticket } of dropped) localStorage.removeItem(PREFIX + ticket);
-  if (dropped.length > 0) dropOthersChunks(viewings());
+  if (dropped.length > 0) dropOthersChunks(viewings().flatMap(it => [it, ...(it.cameras ?? []).map(({ id }) => ({ viewer: it.viewer, show: id }))]));
 }
 
 /** @param {Viewing} viewing */

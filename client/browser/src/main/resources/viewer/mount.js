@@ -1,6 +1,6 @@
 // What a page calls. lumen.d.ts has the comments.
 
-import { check, checkFields, checkOptions, FLAG, NUMBER, SHARE } from './options.js';
+import { check, checkFields, checkOptions, FLAG, NUMBER, SHARE, TEXT } from './options.js';
 import { Sitting } from './sitting.js';
 
 /** @import { EventName, Options, Player } from './lumen.js' */
@@ -19,12 +19,16 @@ const FOLLOWED = [
   ['timeupdate', it => it.positionMs],
   ['lookchange', it => `${it.gaze.yaw} ${it.gaze.pitch} ${it.zoom}`],
   ['volumechange', it => `${it.volume} ${it.muted}`],
+  ['camerachange', it => it.camera],
+  ['noteschange', it => JSON.stringify([it.cameras, it.songs, it.languages])],
+  ['songchange', it => it.song?.fromMs ?? -1],
+  ['captionchange', it => it.caption],
 ];
 
 /** @implements {Player} */
 class MountedPlayer extends EventTarget {
-  /** @type {Map<EventName, unknown>} */
-  #told = new Map([['titlechange', '']]);
+  /** @type {Map<string, unknown>} */
+  #told = new Map(Object.entries({ titlechange: '', songchange: -1, captionchange: '' }));
   #element;
   #options;
   #sitting;
@@ -85,6 +89,46 @@ class MountedPlayer extends EventTarget {
     this.#sitting.volume.set({ muted });
   }
 
+  get cameras() {
+    return this.#sitting.programme.cameraNames(this.#sitting.cameras);
+  }
+
+  get camera() {
+    return this.#sitting.camera;
+  }
+
+  get songs() {
+    return this.#sitting.notes.songs;
+  }
+
+  get song() {
+    return this.songs[this.#sitting.notes.songAt(this.positionMs)];
+  }
+
+  get languages() {
+    return this.#sitting.notes.languages;
+  }
+
+  get captions() {
+    return this.#sitting.programme.language;
+  }
+
+  set captions(language) {
+    check("'captions'", language, TEXT);
+    this.#sitting.programme.language = language;
+  }
+
+  get caption() {
+    return this.#sitting.programme.caption;
+  }
+
+  /** @param {number} camera */
+  switchCamera(camera) {
+    const { cameras } = this.#sitting;
+    check('A camera', camera, [`a whole number from 0 to ${cameras - 1}`, it => Number.isInteger(it) && it >= 0 && it < cameras]);
+    this.#sitting.switchCamera(camera);
+  }
+
   play() {
     this.#sitting.pause(false);
   }
@@ -107,9 +151,9 @@ class MountedPlayer extends EventTarget {
 
   restart() {
     if (this.#sitting.view.signal.aborted || !this.dispatchEvent(new Event('restart', { cancelable: true }))) return;
-    const { gaze, volume, muted } = this;
+    const { gaze, volume, muted, camera, captions } = this;
     this.destroy();
-    this.#sitting = this.#begin({ ...this.#options, startMs: undefined, paused: false, gaze, volume, muted });
+    this.#sitting = this.#begin({ ...this.#options, startMs: undefined, paused: false, gaze, volume, muted, camera, captions });
   }
 
   destroy() {

@@ -6,7 +6,7 @@ import WORDS from './words.json' with { type: 'json' };
 /** @typedef {[string, (value: any) => boolean]} Rule what a value must be, in words and as a test */
 
 /** @type {Rule} */
-const TEXT = ['a string', it => typeof it === 'string'];
+export const TEXT = ['a string', it => typeof it === 'string'];
 /** @type {Rule} */
 const TEXTS = ['an array of strings', it => Array.isArray(it) && it.every(TEXT[1])];
 /** @type {Rule} */
@@ -16,6 +16,8 @@ export const NUMBER = ['a finite number', Number.isFinite];
 /** @type {Rule} */
 export const SHARE = ['a number from 0 to 1', it => Number.isFinite(it) && it >= 0 && it <= 1];
 /** @type {Rule} */
+const CAMERA = ['a whole number from 0', it => Number.isInteger(it) && it >= 0];
+/** @type {Rule} */
 const OBJECT = ['an object', it => typeof it === 'object' && it !== null];
 /** @type {Rule} */
 const COLOR = ['a CSS color', it => CSS.supports('color', it)];
@@ -23,7 +25,7 @@ const COLOR = ['a CSS color', it => CSS.supports('color', it)];
 /** @type {Record<keyof Options, Rule>} */
 const OPTIONS = {
   ticket: TEXT, sites: TEXTS, refuges: TEXTS, route: FLAG, link: TEXT,
-  startMs: NUMBER, paused: FLAG, volume: SHARE, muted: FLAG,
+  startMs: NUMBER, paused: FLAG, volume: SHARE, muted: FLAG, camera: CAMERA, captions: TEXT,
   gaze: ['{yaw, pitch}', it => [it?.yaw, it?.pitch].every(Number.isFinite)],
   title: TEXT, logo: TEXT, controls: FLAG, figures: FLAG, words: OBJECT, colors: OBJECT,
   locale: ['a language tag', it => typeof it === 'string' && /^[a-z]{2,3}(-[a-z\d]{2,8})*$/i.test(it)],

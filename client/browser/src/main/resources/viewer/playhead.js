@@ -9,12 +9,11 @@ export class Playhead {
   paused = false;
   /** Whether the picture is out of sight, which pauses play too. */
   unseen = false;
-  #core;
 
-  /** @param {WebPlayer} core @param {number} fromMs where that part begins @param {number} nowMs */
+  /** @param {Pick<WebPlayer, 'status' | 'pause' | 'seen' | 'seek'>} core @param {number} fromMs where that part begins @param {number} nowMs */
   constructor(core, fromMs, nowMs) {
     this.fromMs = fromMs;
-    this.#core = core;
+    this.core = core;
     this.status = core.status(nowMs);
   }
 
@@ -46,26 +45,26 @@ export class Playhead {
 
   /** @param {number} nowMs */
   advance(nowMs) {
-    this.status = this.#core.status(nowMs);
+    this.status = this.core.status(nowMs);
   }
 
   /** @param {boolean} paused @param {number} nowMs */
   pause(paused, nowMs) {
     this.paused = paused;
-    this.#core.pause(paused, nowMs);
+    this.core.pause(paused, nowMs);
     this.advance(nowMs);
   }
 
   /** @param {boolean} seen @param {number} nowMs */
   see(seen, nowMs) {
     this.unseen = !seen;
-    this.#core.seen(seen, nowMs);
+    this.core.seen(seen, nowMs);
     this.advance(nowMs);
   }
 
   /** It does nothing during a showing. @param {number} positionMs @param {number} nowMs */
   seek(positionMs, nowMs) {
-    this.#core.seek(Math.min(positionMs, this.durationMs - 1), nowMs);
+    this.core.seek(Math.min(positionMs, this.durationMs - 1), nowMs);
     this.advance(nowMs);
   }
 }

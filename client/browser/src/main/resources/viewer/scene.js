@@ -93,7 +93,10 @@ export class Scene {
     this.gl = gl;
     this.#canvas = canvas;
     canvas.addEventListener('webglcontextlost', event => event.preventDefault()); // This asks for it back.
-    canvas.addEventListener('webglcontextrestored', () => this.#surface && this.#prepare(this.#surface));
+    canvas.addEventListener('webglcontextrestored', () => {
+      [this.#textures, this.#program] = [[], null];
+      if (this.#surface) this.show(this.#surface);
+    });
   }
 
   /** Whether the browser has taken the GPU away, as after a reset or under pressure on a phone. */
@@ -116,6 +119,7 @@ export class Scene {
     this.#surface = surface;
     if (this.isLost) return;
     for (const texture of this.#textures) this.gl.deleteTexture(texture);
+    this.gl.deleteProgram(this.#program);
     this.#prepare(surface);
   }
 

@@ -4,6 +4,7 @@ import { Gyroscope } from './gyroscope.js';
 import { invitation, readLink } from './invitation.js';
 import { Look } from './look.js';
 import { recall, remember } from './memory.js';
+import { Notes } from './notes.js';
 import { untilOpen } from './opening.js';
 import { Player } from './player.js';
 import { Scene } from './scene.js';
@@ -13,6 +14,7 @@ import { Choices } from './ui/choices.js';
 import { Controls } from './ui/controls.js';
 import { Figures } from './ui/figures.js';
 import { Messages } from './ui/messages.js';
+import { Programme } from './ui/programme.js';
 import { Status } from './ui/status.js';
 import { View } from './ui/view.js';
 import { VolumeControl } from './ui/volume.js';
@@ -27,10 +29,14 @@ const REMEMBER_MS = 1000;
 
 /** One stay of a viewer: opens the ticket, and keeps the player and its element going. */
 export class Sitting {
-  /** Where to begin, which a host may change until the player is made. @type {{positionMs: number, paused?: boolean}} */
-  #wish = { positionMs: 0 };
+  /** Where to begin, which a host may change until the player is made. @type {{positionMs: number, paused?: boolean, camera: number}} */
+  #wish = { positionMs: 0, camera: 0 };
+  cameras = 1;
 
-  /** @type {{player: Player, controls: Controls, show: () => void, save: () => void} | undefined} */
+  /** @type {Viewing | undefined} */
+  #viewing;
+
+  /** @type {{player: Player, controls: Controls, display: Display, show: () => void, save: () => void} | undefined} */
   #running;
   #options;
   #changed;
@@ -46,6 +52,8 @@ export class Sitting {
     this.look = new Look(view);
     this.volume = new VolumeControl(view);
     this.choices = new Choices(view);
+    this.notes = new Notes(() => this.#access, view.signal);
+    this.programme = new Programme(view, this.notes);
     new Gyroscope(view, this.look);
     view.every(PAGE_MS, () => {
       this.#show();
@@ -60,7 +68,7 @@ export class Sitting {
   }
 
   get title() {
-    return this.#options.title || this.#running?.player.title || '';
+    return this.#options.title || this.notes.title || this.#running?.player.title || '';
   }
 
   get playhead() {
@@ -69,6 +77,16 @@ export class Sitting {
 
   get positionMs() {
     return (this.playhead ?? this.#wish).positionMs;
+  }
+
+  get camera() {
+    return (this.#running?.display ?? this.#wish).camera;
+  }
+
+  /** @param {number} camera */
+  switchCamera(camera) {
+    this.#wish.camera = camera;
+    this.#running?.player.switchCamera(camera);
   }
 
   /** @param {boolean} paused */
@@ -94,9 +112,19 @@ export class Sitting {
     this.view.close();
   }
 
+  /** With what, and where, the notes are asked for. */
+  get #access() {
+    const [{ pass = '', sites = [], refuges = [] } = {}, status] = [this.#viewing, this.#running?.player.status];
+    return { pass: status?.pass ?? pass, sites: [status?.address ?? '', ...sites, ...(status?.heardOf ?? []), ...refuges] };
+  }
+
   #show() {
     if (this.view.signal.aborted) return;
     this.#running?.show();
+    const { state } = this.view;
+    // Each request costs a site a handshake, so the picture comes first.
+    if (state !== 'loading' && state !== 'stopped') this.notes.want();
+    this.programme.showPoster(state === 'early' || state === 'lobby');
     this.view.fill({ title: this.title });
     this.#changed();
   }
@@ -109,12 +137,16 @@ export class Sitting {
 
   /** What can be known at once is thrown at once. */
   #open() {
-    const { link, tabState = SESSION_STATE, startMs, paused, gaze, volume, muted } = this.#options;
+    const { link, tabState = SESSION_STATE, startMs, paused, gaze, volume, muted, camera, captions } = this.#options;
     const fragment = link?.replace(/^[^#]*#?$|^[^#]*/, '');
     const viewing = recall(fragment === undefined ? invitation(this.#options) : fragment ? readLink(fragment) : undefined, tabState);
     if (!isSecureContext) throw new ViewerError('insecure', 'Checking tiles needs a page from HTTPS or loopback.');
     const note = remember(viewing, tabState);
-    this.#wish = { positionMs: Math.max(0, startMs ?? viewing.positionMs), paused: paused ?? viewing.paused };
+    this.#viewing = viewing;
+    this.cameras = 1 + (viewing.cameras?.length ?? 0);
+    const first = camera ?? viewing.camera ?? 0;
+    this.#wish = { positionMs: Math.max(0, startMs ?? viewing.positionMs), paused: paused ?? viewing.paused, camera: first < this.cameras ? first : 0 };
+    this.programme.language = captions ?? viewing.language ?? '';
     this.look.aim(gaze ?? viewing.gaze);
     this.volume.set(viewing.loudness);
     this.volume.set({ volume, muted });
@@ -137,16 +169,18 @@ export class Sitting {
     view.state = 'loading';
     view.root.classList.add('waiting');
     const decoders = await finding;
-    const twin = viewing.twin && (await decoders.prefersAv1()) ? viewing.twin : undefined;
-    if (!view.signal.aborted) this.#play(new Player({ ...viewing, ...this.#wish, twin }, decoders, document.hidden, performance.now()), decoders, scene, note);
+    const hasTwins = viewing.twin || viewing.cameras?.some(({ av1 }) => av1);
+    const shows = hasTwins && (await decoders.prefersAv1()) ? {} : { twin: undefined, cameras: viewing.cameras?.map(({ id }) => ({ id })) };
+    if (!view.signal.aborted) this.#play(new Player({ ...viewing, ...this.#wish, ...shows }, decoders, this.notes, document.hidden, performance.now()), decoders, scene, note);
   }
 
   /** @param {Player} player @param {Decoders} decoders @param {Scene} scene @param {(progress: Partial<Progress>) => void} note */
   #play(player, decoders, scene, note) {
-    const [{ view, messages, look, volume, choices }, { playhead }] = [this, player];
+    const [{ view, messages, look, volume, choices, programme }, { playhead }] = [this, player];
     const controls = new Controls(view, player, look);
     const figures = new Figures(view);
-    const display = new Display({ view, messages, player, decoders, scene, look, controls, volume, choices, figures });
+    const display = new Display({ view, messages, player, decoders, scene, look, controls, volume, choices, figures, programme });
+    programme.offer(choices, player, controls);
     const status = new Status(view, messages, player, scene);
     let { paused } = playhead;
 
@@ -167,13 +201,14 @@ export class Sitting {
       status.show(this.title, nowMs);
       controls.show(nowMs);
       choices.show();
+      programme.show(player, controls);
       figures.show(player, look, scene.drawnLevels);
-      if (display.playback) view.fill({ medium: display.playback.description });
+      if (display.description) view.fill({ medium: display.description });
     };
 
     // A tab that has stopped must not undo the place or the pass of the one that plays.
     const save = () => {
-      const progress = { ...player.progress, gaze: look.gaze, loudness: volume.loudness };
+      const progress = { ...player.progress, gaze: look.gaze, loudness: volume.loudness, language: programme.language };
       if (player.title) note(player.failure ? { unsaved: progress.unsaved, paused: false } : progress);
       else if (!player.failure) note({ pass: progress.pass });
     };
@@ -194,7 +229,7 @@ export class Sitting {
     view.listen(window, 'popstate', save, { capture: true });
     view.every(REMEMBER_MS, save);
     const ticks = setInterval(tick, TICK_MS);
-    this.#running = { player, controls, show, save };
+    this.#running = { player, controls, display, show, save };
     tick();
     this.#show();
   }

@@ -1,3 +1,4 @@
+import { clamp } from '../sphere.js';
 import { clock, isShortcut } from './view.js';
 
 /** @import { Look } from '../look.js' */
@@ -20,6 +21,9 @@ export class Controls {
   #view;
   #bar;
   #aiming = false;
+
+  /** How far along the bar a mouse is. @type {number | undefined} */
+  #hover;
   #usedAtMs = performance.now();
 
   /** @param {View} view @param {Player} player @param {Look} look */
@@ -37,7 +41,7 @@ export class Controls {
   show(nowMs) {
     const [view, bar] = [this.#view, this.#bar];
     const { positionMs, bufferedMs, fromMs, durationMs, state } = this.#player.playhead;
-    if (state !== 'playing' || this.#aiming) this.#usedAtMs = nowMs;
+    if (state !== 'playing' || this.aimedMs !== undefined) this.#usedAtMs = nowMs;
     view.root.classList.toggle('idle', nowMs - this.#usedAtMs >= IDLE_MS);
     view.byId('advice').hidden = this.#look.hasTurned;
     view.label('play', this.action);
@@ -69,6 +73,13 @@ export class Controls {
   /** What `toggle` would do. */
   get action() {
     return this.#isOver ? 'replay' : this.#player.playhead.paused ? 'play' : 'pause';
+  }
+
+  /** Where a press on the bar would seek to, while the viewer points at it. */
+  get aimedMs() {
+    const { fromMs, durationMs } = this.#player.playhead;
+    if (this.#aiming) return Math.min(this.#bar.valueAsNumber * 1000, durationMs - 1);
+    return this.#hover === undefined || !this.canSeek ? undefined : fromMs + this.#hover * (durationMs - 1 - fromMs);
   }
 
   get canSeek() {
@@ -123,6 +134,11 @@ export class Controls {
         if (release === 'change' && !cancelled) this.#player.playhead.seek(bar.valueAsNumber * 1000, performance.now());
         cancelled = release === 'pointercancel';
         this.#aiming = false;
+      });
+    }
+    for (const type of /** @type {const} */ (['pointermove', 'pointerleave'])) {
+      view.listen(bar, type, ({ pointerType, offsetX }) => {
+        this.#hover = type === 'pointermove' && pointerType === 'mouse' ? clamp(offsetX / bar.offsetWidth, 0, 1) : undefined;
       });
     }
     // A bar that kept the focus after a click would take the arrow keys for itself.

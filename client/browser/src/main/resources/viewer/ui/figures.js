@@ -48,7 +48,7 @@ export class Figures {
 
   /** @param {Player} player @param {Look} look @param {Uint8Array | undefined} drawnLevels */
   show(player, { gaze, lens }, drawnLevels) {
-    const { playhead, buffer, trace, status, trouble, renewals } = player;
+    const { playhead, shown: { buffer }, trace, status, trouble, renewals } = player;
     const { site, lostChunks } = status;
     const levels = buffer.base(playhead.segment) && drawnLevels;
     const inView = WebView.shares(gaze, lens);

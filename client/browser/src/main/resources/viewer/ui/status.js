@@ -11,6 +11,8 @@ export const EXPLAIN_WAIT_MS = 2500;
 /** A notice stays for this long before it may fade. */
 const READING_MS = 10_000;
 
+const REFUSAL_MS = 5000;
+
 /** Chooses what the page says of its player. */
 export class Status {
   #movingAtMs = performance.now();
@@ -56,7 +58,8 @@ export class Status {
     if (inLobby || playhead.state !== 'held') this.#inStepAtMs = nowMs;
     /** @type {Word | undefined} */
     let word;
-    if (status.showingOver) word = playhead.state === 'ended' || playhead.state === 'held' ? 'over' : 'replaying';
+    if (nowMs - this.#player.refusedAtMs < REFUSAL_MS) word = 'no-camera';
+    else if (status.showingOver) word = playhead.state === 'ended' || playhead.state === 'held' ? 'over' : 'replaying';
     else if (playhead.state === 'ended') word = 'ended';
     else if (nowMs - this.#inStepAtMs >= EXPLAIN_WAIT_MS) word = 'ahead';
     if (word !== this.#notice.word || playhead.unseen) this.#notice = { word, sinceMs: nowMs };

@@ -7,27 +7,41 @@ import { VideoSurface } from './surface.js';
 /** @import { Look } from '../look.js' */
 /** @import { Playhead } from '../playhead.js' */
 /** @import { VideoFormat } from './format.js' */
+/** @import { Speaker } from './speaker.js' */
 
-/** The picture and the sound of a real show. */
+/** The picture and the sound of one camera. It is silent until it takes over. */
 export class Playback {
   #counted = { atMs: 0, frames: 0, perS: 0 };
   #format;
 
-  /** @param {VideoFormat} format @param {VideoDecoderConfig} config @param {MediaBuffer} buffer */
-  constructor(format, config, buffer) {
+  /** @param {VideoFormat} format @param {VideoDecoderConfig} config @param {MediaBuffer} buffer @param {Speaker | undefined} speaker if it has sound */
+  constructor(format, config, buffer, speaker) {
     this.#format = format;
     this.film = new Film(format, config, buffer);
     this.surface = new VideoSurface(format, this.film);
-    this.sound = format.sound ? new Sound(format, buffer) : undefined;
+    this.sound = speaker && new Sound(format, buffer, speaker);
   }
 
   /** @param {Playhead} playhead it has just been advanced @param {Look} look @param {number} nowMs */
   follow(playhead, { gaze, lens }, nowMs) {
     this.film.follow(playhead, WebView.nearby(gaze, lens));
-    this.sound?.follow(playhead, nowMs);
-    this.sound?.ears.turn(gaze, lens.rollDeg);
+    this.sound?.follow(playhead.segment);
     const [{ atMs, frames: before }, { frames }] = [this.#counted, this.surface];
     if (nowMs - atMs >= 1000) this.#counted = { atMs: nowMs, frames, perS: (1000 * (frames - before)) / (nowMs - atMs) };
+  }
+
+  /** Whether its picture would be no step back, and its sound leave no gap. @param {Playback} old */
+  canReplace(old) {
+    const [mine, theirs] = [this.film.picture, old.film.picture];
+    if (!mine) return false;
+    const isUpToIt = !theirs || (mine.base.number + 1) / this.#format.frameRate > theirs.base.number / old.#format.frameRate;
+    return isUpToIt && (!old.sound?.isSounding || !this.sound || this.sound.isSounding || this.sound.hasFailed);
+  }
+
+  /** @param {Playback | undefined} old */
+  takeOver(old) {
+    this.sound?.fadeIn(old?.sound);
+    old?.close();
   }
 
   close() {

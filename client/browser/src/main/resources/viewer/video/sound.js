@@ -1,29 +1,24 @@
 import { SEGMENT_MS } from '../sphere.js';
-import { Ears } from './ears.js';
 import { SOUND_CONFIG, soundStreams } from './format.js';
 import { startWorker } from './workers.js';
 
 /** @import { MediaBuffer } from '../buffer.js' */
-/** @import { Playhead } from '../playhead.js' */
 /** @import { VideoFormat } from './format.js' */
+/** @import { Speaker } from './speaker.js' */
 /** @import { Outcome } from './sound-worker.js' */
 
 const { sampleRate } = SOUND_CONFIG;
 
-/** A listener notices sound that leads the picture by about 45 ms. The device's two clocks take many minutes to drift so far. */
-const MOST_DRIFT_S = 0.03;
-
 /** A source that is started for a time that has already passed plays late. */
 const START_LEAD_S = 0.03;
 
-/** Plays the base layer's sound, so that each sample is heard as the playhead passes it. */
-export class Sound {
-  #context = new AudioContext({ sampleRate, latencyHint: 'playback' });
-  #gain = new GainNode(this.#context);
-  ears = new Ears(this.#gain);
+/** Two cameras' sounds cross over in this time, which is too short to hear and too long to click. */
+const FADE_S = 0.04;
 
-  /** Whether the decoder's script has failed, and no sound has come since. */
-  isMissing = false;
+/** Plays one camera's sound, so that each sample is heard as the playhead passes it. */
+export class Sound {
+  /** For stereo, and for ambisonic sound. */
+  #faders;
 
   /** By segment. @type {Map<number, {sound?: AudioBuffer, source?: AudioBufferSourceNode}>} */
   #segments = new Map();
@@ -42,66 +37,67 @@ export class Sound {
   #failedIn = -1;
   #segment = 0;
 
-  /** When the show's start would be on the context's clock, for the sources that have been started. */
+  /** The speaker's, for the sources that have been started. */
   #originS = Number.NaN;
-  #listener = () => {};
   #frameRate;
   #buffer;
+  #speaker;
 
-  /** @param {VideoFormat} format @param {MediaBuffer} buffer */
-  constructor({ frameRate }, buffer) {
+  /** It is silent until it fades in. @param {VideoFormat} format @param {MediaBuffer} buffer @param {Speaker} speaker */
+  constructor({ frameRate }, buffer, speaker) {
     this.#frameRate = frameRate;
     this.#buffer = buffer;
-    this.#gain.connect(this.#context.destination);
+    this.#speaker = speaker;
+    this.#faders = [speaker.output, speaker.ears.input].map(target => {
+      const fader = new GainNode(speaker.context, { gain: 0 });
+      fader.connect(target);
+      return fader;
+    });
   }
 
-  /** A browser keeps a page silent until the viewer has touched it. */
-  get isBlocked() {
-    return this.#context.state !== 'running';
+  /** Whether it is under way for the next moments. The context's clock is ahead of the playhead, and may be in the next segment. */
+  get isSounding() {
+    const atS = this.#speaker.context.currentTime - this.#originS;
+    return [START_LEAD_S, START_LEAD_S + 5 * FADE_S].every(aheadS => this.#segments.get(Math.floor((1000 * (atS + aheadS)) / SEGMENT_MS))?.source);
   }
 
-  /** @param {() => void} listener is called when the browser lets the sound begin or stops it, and when it goes missing or comes */
-  onChange(listener) {
-    this.#listener = listener;
-    this.#context.addEventListener('statechange', listener);
+  get hasFailed() {
+    return this.#failedIn >= 0;
   }
 
-  /** It works only after such a touch. */
-  unblock() {
-    this.#context.resume();
-  }
-
-  /** @param {number} gain from 0 to 1 */
-  set gain(gain) {
-    this.#gain.gain.value = gain;
-  }
-
-  /** @param {Playhead} playhead it has just been advanced @param {number} nowMs */
-  follow({ segment, positionMs, state }, nowMs) {
-    const { contextTime = 0, performanceTime = 0 } = this.#context.getOutputTimestamp();
-    const silent = state !== 'playing' || this.isBlocked || performanceTime === 0;
-    if (silent) this.stop(); // Before the segments that a seek has passed are forgotten.
+  /** @param {number} segment the playhead's, which the speaker has just followed */
+  follow(segment) {
+    const { context, originS } = this.#speaker;
+    if (originS !== this.#originS) this.stop(); // Before the segments that a seek has passed are forgotten.
     this.#segment = segment;
     if (segment !== this.#failedIn) this.#decodeFrom(segment);
-    if (silent) return;
-    const originS = contextTime + (nowMs - performanceTime - positionMs) / 1000;
-    if (!(Math.abs(originS - this.#originS) <= MOST_DRIFT_S)) {
-      this.stop();
-      this.#originS = Math.round(originS * sampleRate) / sampleRate; // Segments then join with no click.
-    }
+    this.#originS = originS;
+    if (Number.isNaN(originS)) return;
     for (const [number, entry] of this.#segments) {
       if (entry.source || !entry.sound) continue;
-      const startS = this.#originS + (number * SEGMENT_MS) / 1000;
-      const lateS = Math.max(0, this.#context.currentTime + START_LEAD_S - startS);
-      entry.source = new AudioBufferSourceNode(this.#context, { buffer: entry.sound });
-      entry.source.connect(entry.sound.numberOfChannels > 2 ? this.ears.input : this.#gain);
+      const startS = originS + (number * SEGMENT_MS) / 1000;
+      const lateS = Math.max(0, context.currentTime + START_LEAD_S - startS);
+      entry.source = new AudioBufferSourceNode(context, { buffer: entry.sound });
+      entry.source.connect(this.#faders[entry.sound.numberOfChannels > 2 ? 1 : 0]);
       entry.source.start(startS + lateS, lateS);
     }
   }
 
+  /** The old one fades out in the same samples. @param {Sound | undefined} old */
+  fadeIn(old) {
+    const fromS = this.#speaker.context.currentTime + START_LEAD_S;
+    const fade = (/** @type {GainNode} */ { gain }, /** @type {number} */ to) => gain.setValueAtTime(1 - to, fromS).linearRampToValueAtTime(to, fromS + FADE_S);
+    for (const fader of this.#faders) {
+      if (old) fade(fader, 1);
+      else fader.gain.value = 1;
+    }
+    for (const fader of old ? old.#faders : []) fade(fader, 0);
+  }
+
+  /** What is playing may still fade out. */
   close() {
     this.#worker?.terminate();
-    this.#context.close();
+    for (const { source } of this.#segments.values()) source?.stop(this.#speaker.context.currentTime + START_LEAD_S + FADE_S);
   }
 
   stop() {
@@ -142,16 +138,10 @@ export class Sound {
     worker.addEventListener('error', () => {
       worker.terminate();
       this.#worker = undefined;
-      this.#markMissing(true);
+      this.#speaker.markMissing(true);
       this.#fail('The sound decoder has stopped, or did not load.');
     });
     return worker;
-  }
-
-  /** @param {boolean} missing */
-  #markMissing(missing) {
-    this.isMissing = missing;
-    this.#listener();
   }
 
   /** @param {string | undefined} error */
@@ -168,7 +158,7 @@ export class Sound {
     if (!channels) {
       this.#fail(error);
     } else if (entry) {
-      this.#markMissing(false);
+      this.#speaker.markMissing(false);
       entry.sound = new AudioBuffer({ sampleRate, numberOfChannels: channels.length, length: channels[0].length });
       for (const [channel, samples] of channels.entries()) entry.sound.copyToChannel(samples, channel);
     }

@@ -1,5 +1,6 @@
 import { axes, dot, pose, RADIANS, spanDeg } from '../sphere.js';
 import { EXPLAIN_WAIT_MS } from '../ui/status.js';
+import { Captions } from './captions.js';
 import { Panel } from './panel.js';
 import { Sign } from './sign.js';
 
@@ -18,6 +19,7 @@ export class Headset {
   #parts;
   #beforeDraw;
   #sign;
+  #captions;
   #panel;
 
   /** @param {Parts} parts @param {() => void} beforeDraw */
@@ -26,6 +28,7 @@ export class Headset {
     this.#parts = parts;
     this.#beforeDraw = beforeDraw;
     this.#sign = new Sign(view, scene.gl);
+    this.#captions = new Captions(view, scene.gl);
     this.#panel = new Panel(parts, () => this.leave());
     const offer = async () => {
       view.byId('headset').hidden = !(await navigator.xr?.isSessionSupported('immersive-vr').catch(() => false));
@@ -88,6 +91,7 @@ export class Headset {
       this.#beforeDraw();
       const eyes = head.views.map(it => ({ rays: rays(it, front), at: placeOf(it.transform, front), isRight: it.eye === 'right', viewport: /** @type {XRViewport} */ (layer.getViewport(it)) }));
       this.#parts.scene.drawEyes(layer.framebuffer, eyes);
+      this.#captions.draw(this.#parts.programme.caption, this.#head, eyes);
       if (this.#panel.isOpen) this.#panel.draw(raysOf(frame, session.inputSources), eyes);
       this.#sign.draw(this.#parts.messages.shownWords, this.#head, eyes);
     };

@@ -23,6 +23,14 @@ public interface Dialer {
   /** Starts to connect. The player sends nothing on the connection until the site has answered. */
   Connection dial(String address, String ticket, Hello hello);
 
+  /** The same for one of the ticket's cameras. Only a player that is given several needs it. */
+  default Connection dial(String address, String ticket, int camera, Hello hello) {
+    if (camera != 0) {
+      throw new UnsupportedOperationException("this dialer cannot name a camera");
+    }
+    return dial(address, ticket, hello);
+  }
+
   /** One WebSocket. */
   interface Connection {
     void send(ViewerMessage message);

@@ -17,6 +17,7 @@ import com.lumendome.player.connection.SiteConnection;
 import com.lumendome.player.failover.Failover;
 import com.lumendome.player.failover.HomeSearch;
 import com.lumendome.player.predict.Predictor;
+import com.lumendome.player.report.EarlierCameras;
 import com.lumendome.player.report.ExperienceReporter;
 import com.lumendome.player.report.TraceUploader;
 import com.lumendome.player.report.UploadRoute;
@@ -30,6 +31,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,8 @@ public final class Player {
   private final Failover failover;
   private final TraceUploader uploader;
   private final UploadRoute uploadRoute;
+  private final EarlierCameras earlierCameras;
+  private final Cameras cameras;
   private final ExperienceReporter reporter;
   private final Receiver receiver;
 
@@ -112,10 +116,20 @@ public final class Player {
     this.bidding = new Bidding(predictor, clock, buffer, meter, config);
     this.failover = new Failover(config, new Opener(), deadline, random);
     this.uploader = new TraceUploader(random, listener);
-    this.uploadRoute = new UploadRoute(uploader, new Opener(), failover::sitesForUploads);
+    this.cameras = new Cameras(new Camera(config.show(), config.twin()));
+    this.uploadRoute =
+        new UploadRoute(uploader, new Opener(), failover::sitesForUploads, () -> cameras.fetched);
+    this.earlierCameras =
+        new EarlierCameras(
+            uploader,
+            new Opener(),
+            atUs ->
+                Stream.concat(
+                    Stream.of(details().playingAddress()), failover.sitesForUploads(atUs)));
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);
     this.receiver =
-        new Receiver(config, listener, buffer, partial, meter, bidding, failover, uploader);
+        new Receiver(
+            config, cameras, listener, buffer, partial, meter, bidding, failover, uploader);
     this.showing = new ShowingClock(clock, buffer);
     this.scheduled = config.abilities().contains(Ability.SHOWING);
     if (scheduled) {
@@ -159,6 +173,17 @@ public final class Player {
     clock.enterRange();
   }
 
+  /** Takes, before the first tick, the ticket's cameras from number 1 on. */
+  public void addCameras(List<Camera> further) {
+    cameras.add(further);
+  }
+
+  /** Says, before the first tick, with which camera to begin. */
+  public void beginWith(int camera) {
+    cameras.chosen(camera);
+    fetch(camera);
+  }
+
   /** Says, before the first tick, that the clock waits for {@link #resume}. The buffer fills. */
   public void openPaused() {
     paused = true;
@@ -183,6 +208,7 @@ public final class Player {
     if (nowUs < earlyUntilUs || isSeekingHome(nowUs)) {
       return;
     }
+    showFetchedIfReady(nowUs);
     ShowingClock.Jump jump = showing.steer(nowUs);
     if (jump != null) {
       clock.jump(jump.positionUs(), jump.atUs());
@@ -210,11 +236,17 @@ public final class Player {
       }
     }
     uploadRoute.tick(failover.playing(), failover.all(), nowUs);
+    earlierCameras.tick(
+        cameras.fetched, failover.playing() != null && cameras.fetched == cameras.shown, nowUs);
     reporter.tick(failover.playing(), receiver.moves(), leaving, nowUs);
     boolean still = clock.ended() || (clock.paused() && bufferedUs() > 0);
     failover.content(still && !leaving && uploader.pending() == 0);
     PlayerException failure = failover.search(nowUs);
-    if (failure != null) {
+    int fallback = failure == null ? Cameras.NONE : cameras.fallback(failure.kind());
+    if (failure != null && fallback != Cameras.NONE) {
+      listener.cameraRefused(cameras.fetched, failure);
+      dialFor(fallback, nowUs);
+    } else if (failure != null) {
       reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
       close();
       if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
@@ -287,6 +319,61 @@ public final class Player {
     reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
     failover.closeToDialAgain();
     tick(nowUs);
+  }
+
+  /** The camera that {@link #frame} shows. */
+  public int camera() {
+    return cameras.shown;
+  }
+
+  /**
+   * Connects anew for another of the ticket's cameras. The one that is shown plays from its buffer
+   * until that can go on from the same instant, and stays if that cannot be had.
+   */
+  public void switchCamera(int camera, long nowUs) {
+    cameras.chosen(camera);
+    if (camera != cameras.fetched && !closed && !leaving) {
+      advance(nowUs);
+      dialFor(camera, nowUs);
+      tick(nowUs);
+    }
+  }
+
+  private void dialFor(int camera, long nowUs) {
+    reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
+    failover.closeToDialAgain();
+    uploadRoute.close();
+    partial.forget();
+    receiver.switchesCamera();
+    fetch(camera);
+    bidding.sought();
+    deadline.sought(nowUs);
+    failover.rivalry().wantsSite();
+  }
+
+  private void fetch(int camera) {
+    if (camera == cameras.shown) {
+      buffer.cancelSwitch();
+    } else {
+      buffer.beginSwitch();
+    }
+    cameras.fetched = camera;
+    listener.fetching(camera);
+    if (!buffer.knowsShow()) {
+      showFetched();
+    }
+  }
+
+  private void showFetchedIfReady(long nowUs) {
+    if (cameras.fetched != cameras.shown && buffer.finishSwitch(clock.paused(), nowUs)) {
+      showFetched();
+    }
+  }
+
+  private void showFetched() {
+    cameras.shown = cameras.fetched;
+    uploader.watch(cameras.shown);
+    listener.showing(cameras.shown);
   }
 
   public boolean ended() {
@@ -389,8 +476,8 @@ public final class Player {
   }
 
   /** The same for one that an earlier player has {@link PlayerListener#queued}. */
-  public void restore(byte[] chunk) {
-    uploader.restore(chunk);
+  public void restore(byte[] chunk, int camera) {
+    uploader.restore(chunk, camera);
   }
 
   /** When a player that a fault has moved will next dial its home, or {@link Long#MAX_VALUE}. */
@@ -430,7 +517,9 @@ public final class Player {
 
   /** Takes a message, with the time at which its last byte arrived. */
   public void receive(Dialer.Connection socket, SiteMessage message, long nowUs) {
-    uploadRoute.receive(socket, message, nowUs).ifPresent(chunk -> listener.saved(chunk, nowUs));
+    routeOf(socket)
+        .receive(socket, message, nowUs)
+        .ifPresent(chunk -> listener.saved(chunk, nowUs));
     if (closed) {
       tick(nowUs);
       return;
@@ -475,7 +564,7 @@ public final class Player {
     } else if (homeSearch != null) {
       homeSearch.closed(socket);
       tick(nowUs);
-    } else if (uploadRoute.closed(socket)) {
+    } else if (routeOf(socket).closed(socket)) {
       tick(nowUs);
     }
   }
@@ -558,7 +647,13 @@ public final class Player {
     }
   }
 
+  private UploadRoute routeOf(Dialer.Connection socket) {
+    UploadRoute earlier = earlierCameras.route();
+    return earlier != null && earlier.owns(socket) ? earlier : uploadRoute;
+  }
+
   private void hangUp() {
+    earlierCameras.close();
     failover.close();
     uploadRoute.close();
     if (homeSearch != null) {
@@ -587,6 +682,8 @@ public final class Player {
     public Set<Ability> abilities() {
       if (receiver.knowsLongGops()) {
         named.add(Ability.GOPS);
+      } else {
+        named.remove(Ability.GOPS);
       }
       return named;
     }
@@ -604,9 +701,17 @@ public final class Player {
 
     @Override
     public Dialer.Connection dial(String address, Hello hello) {
+      return dial(address, cameras.fetched, hello);
+    }
+
+    @Override
+    public Dialer.Connection dial(String address, int camera, Hello hello) {
       Hello ranged = buffer.range().isWhole() ? hello : hello.and(Ability.RANGE);
       return dialer.dial(
-          address, receiver.ticket(), receiver.prefersAv1() ? ranged.and(Ability.AV1) : ranged);
+          address,
+          receiver.ticket(),
+          camera,
+          receiver.prefersAv1() ? ranged.and(Ability.AV1) : ranged);
     }
   }
 }

@@ -18,6 +18,18 @@ public interface PlayerListener {
   /** A site has admitted the player, and sent the manifest that the ticket names. */
   default void welcomed(Manifest manifest) {}
 
+  /**
+   * Welcomes and media are of this camera from now on. If it is the one that is shown, they go on
+   * from what is in hand.
+   */
+  default void fetching(int camera) {}
+
+  /** Frames are of the camera that is being fetched, from now on. */
+  default void showing(int camera) {}
+
+  /** The player cannot have this camera, and is about to fetch another. */
+  default void cameraRefused(int camera, PlayerException why) {}
+
   /** A segment's base layer has passed its check. */
   default void baseReady(List<Tile> tiles, long nowUs) {}
 
@@ -31,7 +43,7 @@ public interface PlayerListener {
   default void connected(Dialer.Connection connection, String site, long nowUs) {}
 
   /** A trace chunk waits for its receipt. An application may keep it for a later player. */
-  default void queued(Digest chunk, byte[] bytes) {}
+  default void queued(Digest chunk, int camera, byte[] bytes) {}
 
   /** A site has refused a trace chunk for good. */
   default void refused(Digest chunk) {}

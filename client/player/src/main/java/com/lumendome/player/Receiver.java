@@ -31,11 +31,11 @@ import com.lumendome.protocol.SiteMessage.TilePiece;
 import com.lumendome.protocol.SiteMessage.Welcome;
 import com.lumendome.protocol.SiteMessage.YourTurn;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 
 /** Hands each message from a site to the part of the player that it concerns. */
 final class Receiver {
   private final PlayerConfig config;
+  private final Cameras cameras;
   private final PlayerListener listener;
   private final TileBuffer buffer;
   private final PartialBase partial;
@@ -45,13 +45,14 @@ final class Receiver {
   private final TraceUploader uploader;
 
   private String ticket;
-  private @Nullable Manifest manifest;
   private String site = "";
   private int connections;
+  private boolean switched;
   private int rejected;
 
   Receiver(
       PlayerConfig config,
+      Cameras cameras,
       PlayerListener listener,
       TileBuffer buffer,
       PartialBase partial,
@@ -60,6 +61,7 @@ final class Receiver {
       Failover failover,
       TraceUploader uploader) {
     this.config = config;
+    this.cameras = cameras;
     this.listener = listener;
     this.buffer = buffer;
     this.partial = partial;
@@ -88,6 +90,11 @@ final class Receiver {
     return Math.max(0, connections - 1);
   }
 
+  /** To come back to the same site for another camera is no move. */
+  void switchesCamera() {
+    switched = true;
+  }
+
   /** How much media has failed its check. */
   int rejected() {
     return rejected;
@@ -113,8 +120,9 @@ final class Receiver {
 
   /** The player bids on this connection from now on. */
   void play(SiteConnection connection, long nowUs) {
+    connections += switched && site.equals(connection.site) ? 0 : 1;
+    switched = false;
     site = connection.site;
-    connections++;
     listener.connected(connection.socket, site, nowUs);
     if (connection.isInvited()) {
       connection.socket.send(buffer.heldTiles());
@@ -192,19 +200,22 @@ final class Receiver {
   }
 
   public boolean knowsLongGops() {
+    Manifest manifest = buffer.show();
     VideoFormat video = manifest == null ? null : manifest.video();
     return video != null && video.baseGops().seconds() > 1;
   }
 
-  /** Once it has begun, it keeps to one of its ticket's two shows. */
+  /** Once it has begun, it keeps to one of its camera's two shows. */
   boolean prefersAv1() {
+    Manifest manifest = buffer.show();
     VideoFormat video = manifest == null ? null : manifest.video();
-    return config.twin() != null && (video == null || video.codec() == VideoCodec.AV1);
+    return cameras.wanted().twin() != null && (video == null || video.codec() == VideoCodec.AV1);
   }
 
   private void welcome(SiteConnection connection, Welcome welcome, long nowUs) {
     Digest id = welcome.manifest().id();
-    if (!id.equals(config.show()) && !id.equals(config.twin())) {
+    Manifest manifest = buffer.show();
+    if (!id.equals(cameras.wanted().show()) && !id.equals(cameras.wanted().twin())) {
       throw new BadInputException("site " + welcome.site() + " sent another show's manifest");
     }
     if (manifest != null && !manifest.equals(welcome.manifest())) {
@@ -216,8 +227,7 @@ final class Receiver {
           nowUs);
       return;
     }
-    manifest = welcome.manifest();
-    Optional<String> unplayable = listener.whyUnplayable(manifest);
+    Optional<String> unplayable = listener.whyUnplayable(welcome.manifest());
     if (unplayable.isPresent()) {
       failover.giveUp(
           new PlayerException(PlayerException.Kind.UNSUPPORTED_CODEC, unplayable.get()));

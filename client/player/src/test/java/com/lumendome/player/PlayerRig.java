@@ -36,6 +36,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
 
   public final List<Digest> saved = new ArrayList<>();
   public final List<PlayerException> failures = new ArrayList<>();
+  final List<Integer> refusedCameras = new ArrayList<>();
   public final Player player;
   private final TinyShow show;
   Pose pose = Pose.FRONT;
@@ -49,6 +50,8 @@ public final class PlayerRig implements Dialer, PlayerListener {
   public final class Socket implements Connection {
     public final String address;
     public final Hello hello;
+    int camera;
+    private TinyShow served = show;
     public final List<ViewerMessage> sent = new ArrayList<>();
     public boolean open = true;
     public boolean beating;
@@ -67,9 +70,14 @@ public final class PlayerRig implements Dialer, PlayerListener {
       this.hello = hello;
     }
 
+    Socket welcome(TinyShow another) {
+      served = another;
+      return welcome();
+    }
+
     public Socket welcome() {
       beating = true;
-      return say(new Welcome(address, 1, show.catalog.manifest()));
+      return say(new Welcome(address, 1, served.catalog.manifest()));
     }
 
     /** A site's first word, which a test may leave out. */
@@ -97,7 +105,7 @@ public final class PlayerRig implements Dialer, PlayerListener {
 
     public Socket base(int from, int until) {
       for (int segment = from; segment < until; segment++) {
-        say(show.head(segment)).say(show.base(segment));
+        say(served.head(segment)).say(served.base(segment));
       }
       return this;
     }
@@ -235,7 +243,19 @@ public final class PlayerRig implements Dialer, PlayerListener {
   }
 
   @Override
-  public Connection dial(String address, String ticket, Hello hello) {
+  public Connection dial(String address, String ticket, int camera, Hello hello) {
+    Socket socket = dial(address, ticket, hello);
+    socket.camera = camera;
+    return socket;
+  }
+
+  @Override
+  public void cameraRefused(int camera, PlayerException why) {
+    refusedCameras.add(camera);
+  }
+
+  @Override
+  public Socket dial(String address, String ticket, Hello hello) {
     Socket socket = new Socket(address, hello);
     (hello.counter() == 0 ? standbys : sockets).add(socket);
     return socket;

@@ -18,6 +18,13 @@ public interface WebHost extends JSObject {
 
   void welcomed(String title, int durationMs, @Nullable WebFormat video);
 
+  /** These three are as in the player's listener. */
+  void fetching(int camera);
+
+  void showing(int camera);
+
+  void cameraRefused(int camera);
+
   void baseReady(int segment, Int8Array bytes);
 
   void tileReady(int segment, int position, int level, Int8Array bytes);
@@ -28,7 +35,7 @@ public interface WebHost extends JSObject {
   /** A site has sent {@code bad-media}, or what cannot be read. */
   void distrusted(String kind, String cause);
 
-  void chunkQueued(String key, Int8Array bytes);
+  void chunkQueued(String key, int camera, Int8Array bytes);
 
   void chunkSettled(String key, boolean saved);
 

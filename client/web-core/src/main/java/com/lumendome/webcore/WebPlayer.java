@@ -4,6 +4,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.media.range.ShowRange;
+import com.lumendome.player.Camera;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
@@ -17,6 +18,7 @@ import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.teavm.jso.JSExport;
 import org.teavm.jso.typedarrays.Int8Array;
 
@@ -47,6 +49,11 @@ public final class WebPlayer {
             positionUs,
             start.atUs());
     player.recall(List.of(setup.getHeardOf()), setup.getLastSite());
+    String[] ids = setup.getCameras();
+    for (int at = 0; at < ids.length; at += 2) {
+      player.addCameras(List.of(new Camera(Digest.parse(ids[at]), twin(ids[at + 1]))));
+    }
+    player.beginWith(setup.getCamera());
     if (setup.getUntilS() > 0) {
       player.limitTo(new ShowRange(setup.getFromS(), setup.getUntilS()));
     }
@@ -122,15 +129,20 @@ public final class WebPlayer {
   }
 
   @JSExport
+  public void switchCamera(int camera, double nowMs) {
+    player.switchCamera(camera, at(nowMs));
+  }
+
+  @JSExport
   public void limitTiles(int count) {
     player.limitTiles(count);
   }
 
   /** Takes a chunk from the page's storage. One that is damaged could never be saved. */
   @JSExport
-  public boolean restore(Int8Array chunk) {
+  public boolean restore(Int8Array chunk, int camera) {
     try {
-      player.restore(chunk.toJavaArray());
+      player.restore(chunk.toJavaArray(), camera);
       return true;
     } catch (BadInputException e) {
       return false;
@@ -163,6 +175,10 @@ public final class WebPlayer {
     return Math.round(Math.max(0, Math.min(positionMs, Playhead.MAX_POSITION_MS)) * 1_000);
   }
 
+  private static @Nullable Digest twin(String id) {
+    return id.isEmpty() ? null : Digest.parse(id);
+  }
+
   private static PlayerConfig config(WebSetup setup) {
     Set<Ability> abilities = EnumSet.noneOf(Ability.class);
     if (setup.isRouted()) {
@@ -180,7 +196,7 @@ public final class WebPlayer {
         true,
         true,
         DecoderLimits.DEFAULT,
-        setup.getTwin().isEmpty() ? null : Digest.parse(setup.getTwin()),
+        twin(setup.getTwin()),
         abilities);
   }
 }

@@ -36,6 +36,13 @@ public interface WebSetup extends JSObject {
   @JSProperty
   double getPositionMs();
 
+  /** Two for each further camera: its show, and its twin as above. */
+  @JSProperty
+  String[] getCameras();
+
+  @JSProperty
+  int getCamera();
+
   @JSProperty
   int getFromS();
 

@@ -42,6 +42,11 @@ final class WebWiring implements Dialer, PlayerListener {
 
   @Override
   public Connection dial(String address, String ticket, Hello hello) {
+    return dial(address, ticket, 0, hello);
+  }
+
+  @Override
+  public Connection dial(String address, String ticket, int camera, Hello hello) {
     int number = dials++;
     Connection socket =
         new Connection() {
@@ -66,7 +71,7 @@ final class WebWiring implements Dialer, PlayerListener {
       start.homeFound();
     }
     // A site can renew the ticket with any text, so the page escapes it.
-    host.dial(number, address, ticket, ViewerCodec.target("", hello));
+    host.dial(number, address, ticket, ViewerCodec.target("", camera, hello));
     return socket;
   }
 
@@ -84,6 +89,21 @@ final class WebWiring implements Dialer, PlayerListener {
         manifest.title(),
         manifest.segments() * Grid.SEGMENT_MS,
         video == null ? null : WebFormat.of(video));
+  }
+
+  @Override
+  public void fetching(int camera) {
+    host.fetching(camera);
+  }
+
+  @Override
+  public void showing(int camera) {
+    host.showing(camera);
+  }
+
+  @Override
+  public void cameraRefused(int camera, PlayerException why) {
+    host.cameraRefused(camera);
   }
 
   @Override
@@ -110,8 +130,8 @@ final class WebWiring implements Dialer, PlayerListener {
   }
 
   @Override
-  public void queued(Digest chunk, byte[] bytes) {
-    host.chunkQueued(chunk.toString(), Int8Array.fromJavaArray(bytes));
+  public void queued(Digest chunk, int camera, byte[] bytes) {
+    host.chunkQueued(chunk.toString(), camera, Int8Array.fromJavaArray(bytes));
   }
 
   @Override

@@ -74,6 +74,11 @@ public final class ViewerCodec {
     return PATH + "?ticket=" + ticket + "&hello=" + encodeHello(hello) + can;
   }
 
+  /** The same for one of the ticket's cameras. */
+  public static String target(String ticket, int camera, Hello hello) {
+    return target(ticket, hello) + (camera == 0 ? "" : "&camera=" + camera);
+  }
+
   public static String encodeHello(Hello hello) {
     ByteBuffer out = putHello(ByteBuffer.allocate(HELLO_BYTES), hello);
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.array());

@@ -37,7 +37,8 @@ final class DashboardPages implements HttpHandler {
 
   /** The browser viewer connects to sites, and its script holds those of its workers. */
   private static final String VIEWER_POLICY =
-      POLICY + "; connect-src ws: wss: http: https:; worker-src 'self' blob:";
+      POLICY
+          + "; connect-src ws: wss: http: https:; worker-src 'self' blob:; media-src http: https:";
 
   /** A link whose {@code #} a mail program has escaped. */
   private static final Pattern MAILED = Pattern.compile("/viewer/?(?:index\\.html)?%23(ticket.*)");

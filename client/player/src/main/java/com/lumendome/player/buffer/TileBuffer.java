@@ -24,8 +24,8 @@ public final class TileBuffer {
 
   private static final int SLOTS = REACH + BaseGops.MAX_SECONDS - 1;
 
-  private final @Nullable Segment[] slots = new Segment[SLOTS];
-  private final ArrayDeque<Decoding> decoding = new ArrayDeque<>();
+  private @Nullable Segment[] slots = new Segment[SLOTS];
+  private ArrayDeque<Decoding> decoding = new ArrayDeque<>();
   private int current;
 
   // Asked for several times a frame, so they are kept here, and not looked up in the slots.
@@ -34,6 +34,9 @@ public final class TileBuffer {
 
   private @Nullable Manifest show;
   private ShowRange range = ShowRange.WHOLE;
+
+  /** During a switch of cameras, what is displayed. The rest of this is then what is fetched. */
+  private @Nullable TileBuffer outgoing;
 
   private record Decoding(Tile tile, long readyAtUs) {}
 
@@ -64,9 +67,55 @@ public final class TileBuffer {
     survey();
   }
 
+  /** Of what is fetched; null until a site has said. */
+  public @Nullable Manifest show() {
+    return show;
+  }
+
+  /** Begins empty for another camera. What is displayed stays so until {@link #finishSwitch}. */
+  public void beginSwitch() {
+    if (outgoing == null && show != null) {
+      outgoing = new TileBuffer();
+      outgoing.take(this);
+    }
+    slots = new Segment[SLOTS];
+    decoding = new ArrayDeque<>();
+    show = null;
+    survey();
+  }
+
+  /** Fetches for what is displayed again. */
+  public void cancelSwitch() {
+    if (outgoing != null) {
+      take(outgoing);
+    }
+    outgoing = null;
+  }
+
+  /** Displays the new camera if it has enough to go on with, and returns whether it does. */
+  public boolean finishSwitch(boolean still, long nowUs) {
+    if (outgoing != null && show != null) {
+      boolean needsNext = !still && current + 1 < segments() && outgoing.readyAtUs() <= nowUs;
+      if (current >= segments()
+          || (currentReadyAtUs <= nowUs && (!needsNext || held(current + 1) != null))) {
+        outgoing = null;
+      }
+    }
+    return outgoing == null;
+  }
+
+  private void take(TileBuffer other) {
+    slots = other.slots;
+    decoding = other.decoding;
+    current = other.current;
+    show = other.show;
+    range = other.range;
+    survey();
+  }
+
   /** Whether a site has said how long the show is. */
   public boolean knowsShow() {
-    return show != null;
+    return show != null || outgoing != null;
   }
 
   public void limitTo(ShowRange covered) {
@@ -79,6 +128,9 @@ public final class TileBuffer {
 
   /** Where the show ends for this viewer. */
   public int segments() {
+    if (outgoing != null) {
+      return outgoing.segments();
+    }
     return show == null ? range.untilS() : Math.min(show.segments(), range.untilS());
   }
 
@@ -93,6 +145,9 @@ public final class TileBuffer {
       return;
     }
     current = segment;
+    if (outgoing != null) {
+      outgoing.moveTo(segment);
+    }
     for (int slot = 0; slot < SLOTS; slot++) {
       Segment held = slots[slot];
       if (held != null && !inReach(held.number)) {
@@ -129,17 +184,20 @@ public final class TileBuffer {
 
   /** When the playhead's segment can be displayed; never, until its GOP is here that far. */
   public long readyAtUs() {
-    return currentReadyAtUs;
+    return outgoing == null ? currentReadyAtUs : outgoing.readyAtUs();
   }
 
   /** The same for the segment after it. */
   public long nextReadyAtUs() {
-    Segment next = held(current + 1);
+    Segment next = (outgoing == null ? this : outgoing).held(current + 1);
     return next == null ? Long.MAX_VALUE : next.readyAtUs;
   }
 
   /** The best tile for each position; null if the playhead's segment is not held. */
   public @Nullable List<Tile> displayable(long nowUs) {
+    if (outgoing != null) {
+      return outgoing.displayable(nowUs);
+    }
     finishDecoding(nowUs);
     Segment held = held(current);
     if (held == null) {
@@ -158,6 +216,9 @@ public final class TileBuffer {
 
   /** The levels of {@link #displayable}, which nobody may keep or change. */
   public byte @Nullable [] displayableLevels(long nowUs) {
+    if (outgoing != null) {
+      return outgoing.displayableLevels(nowUs);
+    }
     finishDecoding(nowUs);
     Segment held = held(current);
     return held == null ? null : held.levels;

@@ -41,7 +41,10 @@ public final class Connections {
 
     Hello hello(long counter, Need need, long nowUs);
 
+    /** For the camera that is being fetched. */
     Dialer.Connection dial(String address, Hello hello);
+
+    Dialer.Connection dial(String address, int camera, Hello hello);
   }
 
   /** On what ground the player turns to a site. */

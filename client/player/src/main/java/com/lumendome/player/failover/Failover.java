@@ -305,10 +305,11 @@ public final class Failover {
   }
 
   /**
-   * For a new ticket, which no site has refused. The site that plays keeps the viewer's place for a
-   * few seconds, so it is dialed first.
+   * For a new ticket or camera, which no site has refused. The site that plays keeps the viewer's
+   * place for a few seconds, so it is dialed first.
    */
   public void closeToDialAgain() {
+    verdict = null;
     objections.clear();
     SiteConnection playing = connections.playing();
     if (playing != null) {

@@ -25,6 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class DecoderFeed {
   private static final int MAX_AHEAD = Hello.MAX_BUFFER_SEGMENTS + Hello.SPARE_SEGMENTS;
 
+  final int camera;
+
+  /** Null until a site has said. */
+  @Nullable ShowInfo show;
+
   private final Map<Integer, SegmentMedia> segments = new ConcurrentHashMap<>();
   private final DecoderLimits limits;
   private final NearbyTiles nearby = new NearbyTiles();
@@ -41,7 +46,8 @@ final class DecoderFeed {
     }
   }
 
-  DecoderFeed(DecoderLimits limits) {
+  DecoderFeed(DecoderLimits limits, int camera) {
+    this.camera = camera;
     this.limits = limits;
   }
 
@@ -101,6 +107,12 @@ final class DecoderFeed {
         real.schedule().follow(positionUs, view, still);
       }
     }
+  }
+
+  /** Keeps up with the camera that this one is to replace. */
+  void follow(DecoderFeed shown, long positionUs, boolean still) {
+    view = shown.view;
+    moveTo(positionUs, still);
   }
 
   /** The most that can be on screen; null unless the application takes its frames from streams. */

@@ -7,8 +7,8 @@ import com.lumendome.player.decode.DecoderInput;
 import java.util.Optional;
 
 /**
- * All that one video decoder is to decode, for the whole viewing: one valid stream of one picture
- * size, which needs no flush at a seek. Any thread may call it.
+ * All that one video decoder is to decode, for as long as one camera is shown: one valid stream of
+ * one picture size, which needs no flush at a seek. Any thread may call it.
  */
 public final class DecoderStream {
   /** Also the lock of all of a player's streams. */

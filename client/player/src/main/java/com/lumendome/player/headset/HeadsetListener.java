@@ -14,6 +14,12 @@ public interface HeadsetListener {
   /** Comes once, when the first site has admitted the player. */
   default void showKnown(ShowInfo show) {}
 
+  /** The frames, the show, the streams and the media are now this camera's. */
+  default void cameraChanged(int camera) {}
+
+  /** It is unpublished, or cannot be decoded. The player stays with its camera, or turns to 0. */
+  default void cameraRefused(int camera, PlayerException why) {}
+
   /** A site has renewed the ticket, or the application has replaced it. Keep it for a restart. */
   default void ticketChanged(String ticket) {}
 

@@ -11,6 +11,7 @@ import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.player.Camera;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Frame;
 import com.lumendome.player.PlaybackState;
@@ -21,6 +22,7 @@ import com.lumendome.player.PlayerListener;
 import com.lumendome.player.PlayerStats;
 import com.lumendome.player.Randomness;
 import com.lumendome.player.Tile;
+import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.CalibratedPredictor;
 import com.lumendome.player.predict.Predictor;
 import com.lumendome.protocol.Hello;
@@ -59,7 +61,8 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final AtomicReference<@Nullable Look> newLook = new AtomicReference<>();
   private final CountDownLatch saved = new CountDownLatch(1);
   private final AtomicLong seeksAsked = new AtomicLong();
-  private final DecoderFeed feed;
+  private final DecoderLimits decoders;
+  private final int cameras;
   private final List<VideoCodec> codecs;
 
   /** The show in AV1, if the player asks for that. */
@@ -74,11 +77,14 @@ public final class HeadsetPlayer implements AutoCloseable {
   // Owned by the player's thread.
   private final Predictor predictor = new CalibratedPredictor();
   private final Player player;
-  private @Nullable ShowInfo show;
   private @Nullable PlayerException failure;
   private boolean finishing;
   private long seeksDone;
 
+  /** The same as {@link #feed}, but during a switch of cameras. */
+  private volatile DecoderFeed fetched;
+
+  private volatile DecoderFeed feed;
   private volatile Lens lens;
   private volatile Snapshot snapshot;
 
@@ -86,7 +92,10 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   HeadsetPlayer(Viewing viewing, Transport transport, boolean held) {
     this.transport = transport;
-    feed = new DecoderFeed(viewing.decoders);
+    decoders = viewing.decoders;
+    cameras = viewing.cameras();
+    fetched = new DecoderFeed(decoders, viewing.camera);
+    feed = fetched;
     codecs = viewing.codecs;
     twoEyes = viewing.twoEyes;
     lens = viewing.lens;
@@ -121,6 +130,8 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.joinLate(startAtUs);
     }
     player.limitTo(TicketText.range(viewing.ticket));
+    player.addCameras(TicketText.furtherCameras(viewing.ticket, viewing.prefersAv1()));
+    player.beginWith(viewing.camera);
     if (TicketText.namesShowing(viewing.ticket)) {
       Duration untilStart =
           TicketText.untilShowing(viewing.ticket).orElse(Duration.ofSeconds(MAX_S));
@@ -191,7 +202,7 @@ public final class HeadsetPlayer implements AutoCloseable {
     String trimmed = given(ticket, "a ticket").trim();
     if (!TicketText.sameViewing(trimmed, ticket())) {
       throw new BadInputException(
-          "the new ticket is for another viewer or show, or another showing: open a new player");
+          "the new ticket is for another viewer or show, or other cameras or another showing: open a new player");
     }
     boolean inH264 =
         show().flatMap(ShowInfo::video).filter(it -> it.codec() == VideoCodec.H264).isPresent();
@@ -202,13 +213,36 @@ public final class HeadsetPlayer implements AutoCloseable {
     post(nowUs -> player.replaceTicket(trimmed, nowUs));
   }
 
+  /** The camera that {@link #frame} shows, from 0 to one less than {@link Viewing#cameras}. */
+  public int camera() {
+    return snapshot.camera();
+  }
+
   /**
-   * One stream for each video decoder, of which there are no more than {@link Viewing#decoders}
-   * allows. The first has the base layer. Empty until the {@link #show} is known, and always for a
-   * synthetic one.
+   * Goes on with another camera from the same instant, as soon as that has arrived. The present one
+   * plays until then.
+   */
+  public void switchCamera(int camera) {
+    Camera.checked(camera, cameras);
+    post(nowUs -> player.switchCamera(camera, nowUs));
+  }
+
+  /**
+   * One stream for each video decoder, until the camera changes, of which there are no more than
+   * {@link Viewing#decoders} allows. The first has the base layer. Empty until the {@link #show} is
+   * known, and always for a synthetic one.
    */
   public List<DecoderStream> streams() {
     return feed.streams();
+  }
+
+  /**
+   * The same for the camera that is being switched to, from when its format is known, and otherwise
+   * empty. They become the {@link #streams}, so decoders that begin on them leave no gap.
+   */
+  public List<DecoderStream> nextStreams() {
+    DecoderFeed next = fetched;
+    return next.equals(feed) ? List.of() : next.streams();
   }
 
   /**
@@ -331,6 +365,9 @@ public final class HeadsetPlayer implements AutoCloseable {
     Snapshot now = snapshot(nowUs);
     snapshot = now;
     feed.moveTo(now.stats().positionUs(), now.state() == PlaybackState.PAUSED);
+    if (!fetched.equals(feed)) {
+      fetched.follow(feed, now.stats().positionUs(), now.state() == PlaybackState.PAUSED);
+    }
     now.tellChanges(before, listener, listenerThread);
   }
 
@@ -341,11 +378,12 @@ public final class HeadsetPlayer implements AutoCloseable {
         player.stats(),
         player.ended(),
         player.trouble(nowUs),
-        Optional.ofNullable(show),
+        Optional.ofNullable(feed.show),
         player.ticket(),
         Optional.ofNullable(failure),
         seeksDone,
-        player.untilStartUs(nowUs));
+        player.untilStartUs(nowUs),
+        feed.camera);
   }
 
   private void stop(long nowUs) {
@@ -398,6 +436,11 @@ public final class HeadsetPlayer implements AutoCloseable {
   private final class Wiring implements Dialer, PlayerListener, SiteSocket.Events {
     @Override
     public Connection dial(String address, String ticket, Hello hello) {
+      return dial(address, ticket, 0, hello);
+    }
+
+    @Override
+    public Connection dial(String address, String ticket, int camera, Hello hello) {
       SiteSocket socket = new SiteSocket(thread, this);
       // Neighbors' addresses come from a site, which must not talk the player out of TLS.
       if (Viewing.isAddress(address)
@@ -405,7 +448,7 @@ public final class HeadsetPlayer implements AutoCloseable {
           && (plainAllowed || address.startsWith("wss:"))) {
         // A site can renew the ticket with any text, and a real one needs no escaping.
         String safe = ticket.replaceAll("[^\\w.-]", "");
-        socket.connect(transport, address + ViewerCodec.target(safe, hello));
+        socket.connect(transport, address + ViewerCodec.target(safe, camera, hello));
       } else {
         thread.execute(() -> closed(socket, "a site named an unusable neighbor"));
       }
@@ -424,7 +467,7 @@ public final class HeadsetPlayer implements AutoCloseable {
 
     @Override
     public Optional<String> whyUnplayable(Manifest manifest) {
-      show = ShowInfo.of(manifest);
+      fetched.show = ShowInfo.of(manifest);
       VideoFormat video = manifest.video();
       if (video != null && !codecs.contains(video.codec())) {
         return Optional.of(
@@ -437,17 +480,32 @@ public final class HeadsetPlayer implements AutoCloseable {
 
     @Override
     public void welcomed(Manifest manifest) {
-      feed.format(manifest.video());
+      fetched.format(manifest.video());
+    }
+
+    @Override
+    public void fetching(int camera) {
+      fetched = camera == feed.camera ? feed : new DecoderFeed(decoders, camera);
+    }
+
+    @Override
+    public void showing(int camera) {
+      feed = fetched;
+    }
+
+    @Override
+    public void cameraRefused(int camera, PlayerException why) {
+      listenerThread.execute(() -> listener.cameraRefused(camera, why));
     }
 
     @Override
     public void baseReady(List<Tile> tiles, long nowUs) {
-      feed.addBase(tiles);
+      fetched.addBase(tiles);
     }
 
     @Override
     public void tileReady(Tile tile, long nowUs) {
-      feed.addSharp(tile);
+      fetched.addSharp(tile);
     }
 
     @Override

@@ -22,7 +22,8 @@ record Snapshot(
     String ticket,
     Optional<PlayerException> failure,
     long seeks,
-    long untilStartUs) {
+    long untilStartUs,
+    int camera) {
 
   Snapshot failedWith(PlayerException error) {
     return new Snapshot(
@@ -35,13 +36,17 @@ record Snapshot(
         ticket,
         Optional.of(error),
         seeks,
-        0);
+        0,
+        camera);
   }
 
   /** Each call is a task of its own, so that a listener that throws misses no later one. */
   void tellChanges(Snapshot before, HeadsetListener listener, Executor executor) {
     if (show.isPresent() && !before.show.isPresent()) {
       executor.execute(() -> listener.showKnown(show.get()));
+    }
+    if (camera != before.camera) {
+      executor.execute(() -> listener.cameraChanged(camera));
     }
     if (!ticket.equals(before.ticket)) {
       executor.execute(() -> listener.ticketChanged(ticket));

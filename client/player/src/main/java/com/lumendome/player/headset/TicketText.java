@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import com.lumendome.media.range.ShowRange;
+import com.lumendome.player.Camera;
 import com.lumendome.player.PlayerException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -38,7 +41,22 @@ final class TicketText {
   private static final Pattern IN_PASS =
       Pattern.compile("[{,]\\s*\"ticket\"\\s*:\\s*\"([\\w.-]+)\"");
 
+  private static final Pattern CAMERAS = Pattern.compile("[{,]\\s*\"cameras\"\\s*:\\s*\\[([^]]*)]");
+  private static final Pattern ID = Pattern.compile(SHOW.pattern().replace("show", "id"));
+  private static final Pattern AV1 = Pattern.compile(SHOW.pattern().replace("show", "av1"));
+
   private TicketText() {}
+
+  /** From number 1 on. */
+  static List<Camera> furtherCameras(String ticketOrPass, boolean prefersAv1) {
+    String ticket = claim(ticketOrPass, IN_PASS).orElse(ticketOrPass);
+    List<Camera> cameras = new ArrayList<>();
+    for (String entry : claim(ticket, CAMERAS).orElse("").split("\\}", -1)) {
+      Digest twin = prefersAv1 ? find(entry, AV1).map(Digest::parse).orElse(null) : null;
+      find(entry, ID).ifPresent(id -> cameras.add(new Camera(Digest.parse(id), twin)));
+    }
+    return cameras;
+  }
 
   static ShowRange range(String ticketOrPass) {
     String ticket = claim(ticketOrPass, IN_PASS).orElse(ticketOrPass);
@@ -63,6 +81,7 @@ final class TicketText {
   static boolean sameViewing(String one, String other) {
     return show(one).equals(show(other))
         && claim(one, VIEWER).equals(claim(other, VIEWER))
+        && furtherCameras(one, false).equals(furtherCameras(other, false))
         && range(one).equals(range(other))
         && claim(one, SHOWING).equals(claim(other, SHOWING));
   }
@@ -82,7 +101,11 @@ final class TicketText {
     if (!parts.matches() || parts.group(1).length() % 4 == 1) {
       throw malformed();
     }
-    Matcher claim = name.matcher(new String(Base64.getUrlDecoder().decode(parts.group(1)), UTF_8));
+    return find(new String(Base64.getUrlDecoder().decode(parts.group(1)), UTF_8), name);
+  }
+
+  private static Optional<String> find(String json, Pattern name) {
+    Matcher claim = name.matcher(json);
     return claim.find() ? Optional.of(claim.group(1)) : Optional.empty();
   }
 

@@ -7,6 +7,7 @@ import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.media.range.ShowRange;
+import com.lumendome.player.Camera;
 import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.protocol.Ability;
 import java.io.IOException;
@@ -50,6 +51,7 @@ public final class Viewing {
   Lens lens = Lens.STANDARD;
   boolean uploadTrace = true;
   boolean routed;
+  int camera;
   HeadsetListener listener = new HeadsetListener() {};
   Executor listenerThread = Runnable::run;
   private @Nullable X509TrustManager authorities;
@@ -221,6 +223,17 @@ public final class Viewing {
   /** The part of the show that the ticket covers. Play begins, seeks and ends within it. */
   public ShowRange range() {
     return TicketText.range(ticket);
+  }
+
+  /** How many cameras the ticket covers. They are numbered from 0. */
+  public int cameras() {
+    return 1 + TicketText.furtherCameras(ticket, false).size();
+  }
+
+  /** Begins with this one, and not with camera 0. */
+  public Viewing camera(int number) {
+    camera = Camera.checked(number, cameras());
+    return this;
   }
 
   Set<Ability> abilities() {

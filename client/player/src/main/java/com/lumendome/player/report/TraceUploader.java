@@ -17,6 +17,9 @@ import java.util.Map;
 
 /** Cuts the viewer's poses into chunks, and keeps each until a site says that it is saved. */
 public final class TraceUploader {
+  /** Of one ticket. */
+  static final int MOST_CAMERAS = 8;
+
   private static final int SAMPLE_MS = 50;
 
   /**
@@ -34,6 +37,8 @@ public final class TraceUploader {
   private final PlayerListener listener;
   private final List<Sample> samples = new ArrayList<>();
   private final Map<Digest, Pending> pending = new LinkedHashMap<>();
+  private final int[] pendingByCamera = new int[MOST_CAMERAS];
+  private int camera;
   private int chunks;
   private int chunkSamples;
   private int lastSlot = -1;
@@ -42,10 +47,12 @@ public final class TraceUploader {
 
   private static final class Pending {
     final Upload upload;
+    final int camera;
     final int samples;
     long sendAtUs = Long.MIN_VALUE;
 
-    Pending(byte[] chunk, int samples) {
+    Pending(byte[] chunk, int camera, int samples) {
+      this.camera = camera;
       this.samples = samples;
       upload = new Upload(chunk);
     }
@@ -60,6 +67,12 @@ public final class TraceUploader {
 
   public long viewing() {
     return viewing;
+  }
+
+  /** Samples are of this camera from now on. */
+  public void watch(int shown) {
+    cut();
+    camera = shown;
   }
 
   public void sample(int mediaMs, Pose pose) {
@@ -83,31 +96,35 @@ public final class TraceUploader {
 
   public void add(TraceChunk chunk) {
     if (pendingSamples < MAX_PENDING_SAMPLES) {
-      queue(chunk.encode(), chunk.samples().size());
+      queue(chunk.encode(), camera, chunk.samples().size());
     } else {
       lost++;
     }
   }
 
   /** Its bytes are its key, so they stay as they are. It was within an earlier player's limit. */
-  public void restore(byte[] chunk) {
-    queue(chunk, TraceChunk.decode(chunk).samples().size());
+  public void restore(byte[] chunk, int of) {
+    queue(chunk, of, TraceChunk.decode(chunk).samples().size());
   }
 
-  private void queue(byte[] chunk, int sampleCount) {
+  private void queue(byte[] chunk, int of, int sampleCount) {
     Digest key = Digest.of(chunk);
-    if (pending.putIfAbsent(key, new Pending(chunk, sampleCount)) == null) {
+    if (pending.putIfAbsent(key, new Pending(chunk, of, sampleCount)) == null) {
       pendingSamples += sampleCount;
-      listener.queued(key, chunk);
+      pendingByCamera[of]++;
+      listener.queued(key, of, chunk);
     }
   }
 
-  void send(Dialer.Connection socket, long nowUs) {
-    if (pending.isEmpty()) {
+  void send(Dialer.Connection socket, int of, long nowUs) {
+    if (pending(of) == 0) {
       return;
     }
     int inFlight = 0;
     for (Pending chunk : pending.values()) {
+      if (chunk.camera != of) {
+        continue;
+      }
       if (nowUs >= chunk.sendAtUs) {
         chunk.sendAtUs = nowUs + UNANSWERED_US;
         socket.send(chunk.upload);
@@ -134,6 +151,7 @@ public final class TraceUploader {
       return false;
     }
     pending.remove(receipt.chunk());
+    pendingByCamera[chunk.camera]--;
     pendingSamples -= chunk.samples;
     if (receipt.outcome() == Outcome.REFUSED) {
       lost++;
@@ -144,6 +162,10 @@ public final class TraceUploader {
 
   public int pending() {
     return pending.size();
+  }
+
+  int pending(int of) {
+    return pendingByCamera[of];
   }
 
   public int lost() {

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntSupplier;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,7 @@ public final class UploadRoute {
   private final TraceUploader uploader;
   private final Connections.Opener opener;
   private final LongFunction<Stream<String>> sites;
+  private final IntSupplier camera;
   private final ArrayDeque<String> untried = new ArrayDeque<>();
 
   /** Null while it is the playing site's turn. */
@@ -58,9 +60,13 @@ public final class UploadRoute {
   private boolean deferred;
   private boolean last;
 
-  /** Takes the sites that the player knows at a time, the best first. */
+  /** Takes the sites that the player knows at a time, the best first, and whose chunks it saves. */
   public UploadRoute(
-      TraceUploader uploader, Connections.Opener opener, LongFunction<Stream<String>> sites) {
+      TraceUploader uploader,
+      Connections.Opener opener,
+      LongFunction<Stream<String>> sites,
+      IntSupplier camera) {
+    this.camera = camera;
     this.uploader = uploader;
     this.opener = opener;
     this.sites = sites;
@@ -78,7 +84,7 @@ public final class UploadRoute {
   }
 
   public void tick(@Nullable SiteConnection playing, List<SiteConnection> open, long nowUs) {
-    if (uploader.pending() == 0 && last) {
+    if (uploader.pending(camera.getAsInt()) == 0 && last) {
       close();
     }
     Dialer.Connection way = way(playing, open);
@@ -90,9 +96,12 @@ public final class UploadRoute {
       next(playing, open, nowUs);
       way = way(playing, open);
     }
-    leaveAtUs = uploader.pending() == 0 ? Long.MAX_VALUE : Math.min(leaveAtUs, nowUs + PATIENCE_US);
+    leaveAtUs =
+        uploader.pending(camera.getAsInt()) == 0
+            ? Long.MAX_VALUE
+            : Math.min(leaveAtUs, nowUs + PATIENCE_US);
     if (way != null && (own == null || ownIsReady)) {
-      uploader.send(way, nowUs);
+      uploader.send(way, camera.getAsInt(), nowUs);
     }
     if (own != null && ownIsReady && nowUs >= pingAtUs) {
       pingAtUs = nowUs + PING_US;
@@ -117,6 +126,10 @@ public final class UploadRoute {
       }
     }
     return Optional.empty();
+  }
+
+  public boolean owns(Dialer.Connection connection) {
+    return connection.equals(own);
   }
 
   /** Returns whether the connection was its own. */
@@ -162,7 +175,11 @@ public final class UploadRoute {
     site = untried.poll();
     if (site != null && !isOpenTo(site, open)) {
       Hello hello = opener.hello(0, Hello.Need.NEWCOMER, nowUs);
-      own = opener.dial(site, hello.with(Set.of(Ability.STANDBY, Ability.HEDGE, Ability.UPLOAD)));
+      own =
+          opener.dial(
+              site,
+              camera.getAsInt(),
+              hello.with(Set.of(Ability.STANDBY, Ability.HEDGE, Ability.UPLOAD)));
     }
     leaveAtUs = Long.MAX_VALUE;
     deferred = false;

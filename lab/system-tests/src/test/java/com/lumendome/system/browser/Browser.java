@@ -40,9 +40,11 @@ import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium for a test. If it is not on the PATH, the test is skipped, and says so. */
 public final class Browser implements AutoCloseable {
-  /** What the console says of a site that the viewer cannot reach, or asks whether it answers. */
+  /**
+   * What the console says of a site that the viewer cannot reach, or asks for something in vain.
+   */
   static final String FAILED_DIAL =
-      "(?s).*WebSocket connection to.*|https?://[^/]+/v1/play - Failed to load.*";
+      "(?s).*WebSocket connection to.*|https?://[^/]+/v1/(play|(about|plain)\\S*) - Failed to load.*";
 
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 

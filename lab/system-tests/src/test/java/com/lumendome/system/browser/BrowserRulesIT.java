@@ -73,8 +73,8 @@ class BrowserRulesIT {
         """
         const [{ Trace }, { keptChunks }] = [await import('./trace.js'), await import('./unsaved.js')];
         const owner = { viewer: 'ann', show: 'x' };
-        const trace = new Trace(owner);
-        for (let n = 0; n < 200; n++) trace.queued(String(n), Uint8Array.of(n));
+        const trace = new Trace('ann', ['x']);
+        for (let n = 0; n < 200; n++) trace.queued(String(n), 0, Uint8Array.of(n));
         trace.settled('7', true);
         const counts = [keptChunks(owner).length, trace.unstored.length];
         localStorage.clear();

@@ -175,7 +175,10 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
       endWith(goodbye, channel, link);
       return;
     }
-    denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
+    // A player that is refused a further camera goes on with its viewing.
+    if (denial.kind() != Denial.Kind.SHOW || number(target, "camera") == 0) {
+      denial.ticket().ifPresent(known -> port.lobby.refused(known.viewer(), known.show(), goodbye));
+    }
     link.cut(Cut.BAD_TICKET, goodbye);
   }
 

@@ -1,8 +1,10 @@
 package com.lumendome.edge.site.session;
 
 import com.lumendome.edge.site.link.TokenBucket;
+import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Playhead;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How many segments of base layer a viewer may still draw. The base layer is free, so without this
@@ -22,20 +24,28 @@ final class BaseAllowance {
 
   private final TokenBucket segments;
   private long connectedAtUs = Long.MIN_VALUE / 2;
+  private @Nullable Digest lastShow;
 
   BaseAllowance(long nowUs) {
     segments = new TokenBucket(SEGMENTS_PER_SECOND, FULL_SEGMENTS, nowUs);
   }
 
-  /** A new connection that throws away what the last one was just sent empties the allowance. */
-  void connected(Playhead playhead, long nowUs) {
+  /**
+   * A new connection that throws away what the last one was just sent empties the allowance. One
+   * for another camera must do so, and costs what a seek does.
+   */
+  void connected(Digest show, Playhead playhead, long nowUs) {
     boolean empty = playhead.baseFrom() <= playhead.positionMs() / Grid.SEGMENT_MS;
     segments.refill(nowUs);
-    if (empty && nowUs - connectedAtUs < RESTART_US && segments.left() < FULL_SEGMENTS) {
+    if (empty
+        && show.equals(lastShow)
+        && nowUs - connectedAtUs < RESTART_US
+        && segments.left() < FULL_SEGMENTS) {
       double left = segments.left();
       spend(Math.min(Math.max(left, MAX_OVERDRAFT), Math.max(0, left + MAX_OVERDRAFT)));
     }
     connectedAtUs = nowUs;
+    lastShow = show;
   }
 
   void spend(double spent) {

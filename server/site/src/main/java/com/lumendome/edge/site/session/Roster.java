@@ -80,7 +80,7 @@ public final class Roster {
   public void startStream(Session session, TileSource.Show show, long nowUs) {
     BaseAllowance allowance = allowances(session, nowUs).base();
     if (!session.rested()) {
-      allowance.connected(session.playhead(), nowUs);
+      allowance.connected(session.show, session.playhead(), nowUs);
     }
     MediaSession stream = session.startStream(show, allowance);
     streams.add(stream);

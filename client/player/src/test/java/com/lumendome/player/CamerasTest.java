@@ -1,0 +1,200 @@
+package com.lumendome.player;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.media.TraceChunk;
+import com.lumendome.media.coding.BaseGops;
+import com.lumendome.player.PlayerRig.Socket;
+import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.SiteMessage.Beat;
+import com.lumendome.protocol.SiteMessage.Goodbye;
+import com.lumendome.protocol.SiteMessage.Outcome;
+import com.lumendome.protocol.SiteMessage.Reason;
+import com.lumendome.protocol.SiteMessage.Receipt;
+import com.lumendome.protocol.SiteMessage.ShowingStart;
+import com.lumendome.protocol.SiteMessage.Standing;
+import com.lumendome.protocol.ViewerMessage.Upload;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** A tile's first byte is its show's version: 1 at camera 0, 2 at camera 1, and 3 at camera 2. */
+class CamerasTest {
+  private static final TinyShow DRUMS = new TinyShow(2);
+  private static final TinyShow CROWD = new TinyShow(3);
+  private static final Goodbye UNPUBLISHED = Goodbye.of(Reason.UNKNOWN_SHOW, "unpublished");
+
+  private PlayerRig rig = playing(new PlayerRig(1, "home"));
+
+  @Test
+  void theOldCameraPlaysUntilTheNewOneCanGoOnFromTheSameInstant() {
+    Socket old = rig.last();
+    Socket next = switchTo(1);
+    assertThat(old.open).isFalse();
+    assertThat(next.hello.counter()).isGreaterThan(old.hello.counter());
+    assertThat(next.hello.playhead().baseFrom()).isEqualTo(1);
+
+    next.welcome(DRUMS).base(1, 2).say(DRUMS.sharp(1, 30, 5));
+    rig.runTo(3_500);
+    assertShows(1, 1_500);
+    next.base(2, 3);
+    rig.runTo(3_540);
+
+    assertShows(2, 1_540);
+    assertThat(rig.frame().tiles().get(30).level()).isEqualTo(5);
+    assertThat(rig.player.camera()).isEqualTo(1);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+    assertThat(rig.player.stats().moves()).isZero();
+  }
+
+  @Test
+  void noTileOfTheOldCameraIsShownWithTheNew() {
+    rig.last().say(PlayerRig.SHOW.sharp(2, 30, 5));
+    switchTo(1).welcome(DRUMS).base(1, 4).say(PlayerRig.SHOW.sharp(2, 31, 5));
+    rig.runTo(4_500);
+
+    assertShows(2, 2_500);
+    assertThat(rig.player.stats().rejected()).isEqualTo(1);
+  }
+
+  @Test
+  void theNewCamerasOwnGopIsWaitedFor() {
+    TinyShow film = new TinyShow(new BaseGops(4, 0, 1));
+    rig = new PlayerRig(1, "home");
+    rig.player.addCameras(List.of(new Camera(film.id(), null)));
+    rig.last().welcome().base(0, 10);
+    rig.runTo(4_500);
+    Socket next = switchTo(1).welcome(film).base(2, 4);
+    rig.runTo(4_600);
+    assertThat(rig.player.camera()).isZero();
+    next.base(0, 2);
+    rig.runTo(4_700);
+    assertThat(rig.player.camera()).isEqualTo(1);
+
+    assertThat(switchTo(0).hello.can(Ability.GOPS)).isFalse();
+  }
+
+  @Test
+  void aChangeOfMindKeepsWhatIsInHandAndAThirdCameraReplacesTheSecond() {
+    switchTo(1).welcome(DRUMS).base(1, 2);
+    assertThat(switchTo(0).hello.playhead().baseFrom()).isEqualTo(10);
+    switchTo(1);
+    switchTo(2).welcome(CROWD).base(2, 3);
+    rig.runTo(3_100);
+    assertShows(1, 1_100);
+    rig.last().base(1, 2);
+    rig.runTo(3_200);
+    assertShows(3, 1_200);
+  }
+
+  @Test
+  void aPausedPictureSwitchesWithItsOwnSegmentAlone() {
+    rig.player.pause(rig.nowUs);
+    switchTo(1).welcome(DRUMS).base(1, 2);
+    rig.runTo(3_100);
+    assertShows(2, 1_000);
+  }
+
+  @Test
+  void aShowingKeepsItsPlace() {
+    rig = new PlayerRig(1, List.of("home"), List.of(), Set.of(Ability.SHOWING));
+    rig.last().say(new ShowingStart(2_000_000));
+    playing(rig);
+    long positionUs = rig.player.positionUs(rig.nowUs);
+    Socket next = switchTo(1).welcome(DRUMS).say(new ShowingStart(2_000_000)).base(0, 4);
+    next.beating = false; // The rig's beats are those of a dial at time 0.
+    next.say(new Beat(rig.nowUs, 0, rig.nowUs, Standing.SEATED, false));
+    rig.runTo(3_300);
+
+    assertThat(rig.player.details().isLedByShowing(rig.nowUs)).isTrue();
+    assertThat(rig.player.camera()).isEqualTo(1);
+    assertThat(rig.frame().positionUs() - positionUs).isBetween(295_000L, 305_000L);
+  }
+
+  @Test
+  void aCameraThatIsRefusedLeavesTheOldOnePlaying() {
+    switchTo(1).say(UNPUBLISHED);
+    rig.runTo(5_000);
+
+    assertThat(rig.refusedCameras).containsExactly(1);
+    assertThat(rig.failures).isEmpty();
+    assertThat(rig.last().camera).isZero();
+    assertShows(1, 3_000);
+  }
+
+  @Test
+  void aCameraThatIsWithdrawnGivesWayToTheFirstAndOnlyThatEndsTheViewing() {
+    switchTo(1).welcome(DRUMS).base(1, 10);
+    rig.runTo(3_500);
+    rig.last().say(UNPUBLISHED);
+    rig.runTo(5_000);
+    assertThat(rig.last().camera).isZero();
+    assertThat(rig.failures).isEmpty();
+
+    rig.last().say(UNPUBLISHED);
+    assertThat(rig.failures.get(0).kind()).isEqualTo(PlayerException.Kind.UNKNOWN_SHOW);
+  }
+
+  @Test
+  void aRevocationDuringASwitchStopsThePlayer() {
+    switchTo(1).say(Goodbye.of(Reason.BAD_TICKET, "revoked"));
+    assertThat(rig.failures).hasSize(1);
+    assertThat(rig.frame()).isNull();
+  }
+
+  @Test
+  void eachChunkOfTheTraceGoesToTheCameraThatWasOnScreen() {
+    Socket next = switchTo(1);
+    rig.runTo(3_300);
+    next.welcome(DRUMS).base(1, 10);
+    rig.runTo(4_000);
+    rig.player.pause(rig.nowUs);
+    Socket stray = rig.standbys.getLast().standBy();
+    rig.runTo(4_100);
+
+    assertThat(stray.camera).isZero();
+    assertThat(sampledMs(stray)).isNotEmpty().allMatch(ms -> ms <= 1_330);
+    assertThat(sampledMs(next)).isNotEmpty().allMatch(ms -> ms >= 1_330);
+    for (Upload upload : stray.sent(Upload.class)) {
+      stray.say(new Receipt(Digest.of(upload.chunk()), Outcome.SAVED));
+    }
+    rig.runTo(4_200);
+    assertThat(stray.open).isFalse();
+    assertThat(rig.saved).hasSameSizeAs(stray.sent(Upload.class));
+  }
+
+  @Test
+  void aCameraThatTheTicketLacksIsBadInput() {
+    assertThatThrownBy(() -> switchTo(3)).isInstanceOf(BadInputException.class);
+    assertThat(rig.last().open).isTrue();
+  }
+
+  /** At 3 s, which is 1 s into the show. */
+  private static PlayerRig playing(PlayerRig rig) {
+    rig.player.addCameras(List.of(new Camera(DRUMS.id(), null), new Camera(CROWD.id(), null)));
+    rig.last().welcome().base(0, 10);
+    rig.runTo(3_000);
+    return rig;
+  }
+
+  private Socket switchTo(int camera) {
+    rig.player.switchCamera(camera, rig.nowUs);
+    assertThat(rig.last().camera).isEqualTo(camera);
+    return rig.last();
+  }
+
+  private void assertShows(int version, int positionMs) {
+    assertThat(rig.frame().positionUs()).isEqualTo(positionMs * 1_000L);
+    assertThat(rig.frame().tiles()).allMatch(tile -> tile.bytes().get(0) == version);
+  }
+
+  private static List<Integer> sampledMs(Socket socket) {
+    return socket.sent(Upload.class).stream()
+        .flatMap(upload -> TraceChunk.decode(upload.chunk()).samples().stream())
+        .map(TraceChunk.Sample::mediaMs)
+        .toList();
+  }
+}
