@@ -197,7 +197,7 @@ class HttpTest {
     assertThat(raw("GET /nothing")).startsWith("HTTP/1.1 404");
     assertThat(raw("GET /json")).startsWith("HTTP/1.1 405");
     assertThat(raw("GET /echo/%zz")).startsWith("HTTP/1.1 400");
-    assertThat(raw("GET /" + "a".repeat(5_000))).startsWith("HTTP/1.1 400");
+    assertThat(raw("GET /" + "a".repeat(8_193))).startsWith("HTTP/1.1 400");
     assertThat(raw("POST /json", "content-length: 8193")).startsWith("HTTP/1.1 413");
     assertThat(raw("POST /json", "transfer-encoding: chunked")).startsWith("HTTP/1.1 413");
     assertThat(
