@@ -21,6 +21,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 
 /** Spends one tick: base layer that is due, tiles under way, the allocator's, then read-ahead. */
 final class Clearing implements Market {
@@ -36,6 +37,15 @@ final class Clearing implements Market {
   /** Of a network. Below this, an equal share refills a buffer in good time. */
   private static final double TIGHT_BASE_SHARE = 0.6;
 
+  /**
+   * A shard whose writes wait this much longer than another's gets 37% of its part. A shorter time
+   * would swing, since a tick's writes show only in the next.
+   */
+  private static final double EASING_US = 25_000;
+
+  /** A shard that is eased by less may have what the others have left. */
+  private static final double KEEPS_UP = 0.5;
+
   private final LinkBudget budget;
   private final Allocator allocator;
   private final BaseSchedule base;
@@ -43,6 +53,10 @@ final class Clearing implements Market {
   private final Map<Shard, SliceSale> sales = new LinkedHashMap<>();
   private final Capacity capacity;
   private final PeerShare peers;
+
+  /** By how much each shard's claim on what can wait is lowered, since its thread is behind. */
+  private final double[] ease;
+
   private long withheldBytes;
   private long nowUs;
   private long droppedTiles;
@@ -61,6 +75,7 @@ final class Clearing implements Market {
     this.budget = budget;
     this.allocator = allocator;
     this.base = base;
+    ease = new double[shards.all().size()];
     shards.all().forEach(shard -> sales.put(shard, new SliceSale(shard, this)));
   }
 
@@ -69,6 +84,7 @@ final class Clearing implements Market {
     // Ticks that were skipped have sent no base layer.
     long sinceUs = Math.clamp(tickNowUs - nowUs, tickUs(), Grid.SEGMENT_US);
     nowUs = tickNowUs;
+    easeLateShards();
     long playedBytes = (long) (baseBytesPerSecond() * sinceUs / 1e6);
     capacity.sent(budget.overheadBytes());
     budget.keep((long) (budget.left() * capacity.wireShare()));
@@ -98,6 +114,12 @@ final class Clearing implements Market {
     }
     budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
     capacity.sent(budget.baseBytes() + budget.grantedBytes() + budget.peerBytes());
+  }
+
+  private void easeLateShards() {
+    Arrays.setAll(ease, shard -> (double) shards.runner.behindUs(shard));
+    double leastUs = Arrays.stream(ease).min().orElseThrow();
+    Arrays.setAll(ease, shard -> Math.exp((leastUs - ease[shard]) / EASING_US));
   }
 
   /**
@@ -133,7 +155,7 @@ final class Clearing implements Market {
   private void sell() {
     long wantedBytes = Math.clamp(allocator.open(this), 0, sellableBytes());
     long[] readAhead = Portions.of(wantedBytes, emptiness());
-    long[] parts = Portions.of(sellableBytes() - wantedBytes, weigh(Clearing::need));
+    long[] parts = Portions.of(sellableBytes() - wantedBytes, eased(weigh(Clearing::need)));
     int index = 0;
     for (SliceSale sale : sales.values()) {
       sale.readAheadBytes = readAhead[index];
@@ -141,9 +163,10 @@ final class Clearing implements Market {
     }
     inSlices(parts, SliceSale::run);
     long readAheadBytes = 0;
+    index = 0;
     for (SliceSale sale : sales.values()) {
       readAheadBytes += sale.readAheadBytes;
-      if (sale.soldOut && bytesLeft() > 0) { // it may have what the others have left
+      if (ease[index++] > KEEPS_UP && sale.soldOut && bytesLeft() > 0) {
         sale.withheldBytes = withheldBytes;
         sale.sell();
       }
@@ -173,7 +196,16 @@ final class Clearing implements Market {
 
   /** A paused viewer's buffer is not counted, so every shard has some. */
   private double[] emptiness() {
-    return weigh(shard -> 1.0 + shard.baseDemand().space() - shard.baseDemand().filled());
+    return eased(weigh(shard -> 1.0 + shard.baseDemand().space() - shard.baseDemand().filled()));
+  }
+
+  /** What late shards forgo goes to the others, whatever they need, so the sum stays the same. */
+  private double[] eased(double[] weights) {
+    double forgone =
+        IntStream.range(0, ease.length).mapToDouble(it -> weights[it] * (1 - ease[it])).sum();
+    double bonus = forgone / Arrays.stream(ease).sum();
+    Arrays.setAll(weights, shard -> (weights[shard] + bonus) * ease[shard]);
+    return weights;
   }
 
   private double[] weigh(ToDoubleFunction<Session.Shared> weight) {

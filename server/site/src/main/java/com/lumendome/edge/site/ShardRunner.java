@@ -17,6 +17,11 @@ public interface ShardRunner {
    */
   void run(int shards, IntConsumer work);
 
+  /** How long the oldest burst that is due has waited for this shard's thread. */
+  default long behindUs(int shard) {
+    return 0;
+  }
+
   /**
    * Has the shards' threads walk a list, each a stretch of it, and returns their results in order.
    * On one thread, a walk over 20,000 sessions takes most of a tick.

@@ -611,7 +611,7 @@ public final class Site implements PeerMachine {
     line.tick(nowUs);
     pictureLimit = capacity.pictureLimit(ports.allocator().price() > 0);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
-    budget.length.saveCpu(paces.savesCpu());
+    budget.length.saveCpu(cpu.tight() || paces.savesCpu());
     standbys.tick(nowUs);
     steering.tick(nowUs);
   }

@@ -28,6 +28,26 @@ class ShardsTest {
     }
   }
 
+  /** The first of two shards has a thread that is so late. */
+  private static final class OneLate implements ShardRunner {
+    long lateUs;
+
+    @Override
+    public int width() {
+      return 2;
+    }
+
+    @Override
+    public void run(int shards, IntConsumer work) {
+      IntStream.range(0, shards).forEach(work);
+    }
+
+    @Override
+    public long behindUs(int shard) {
+      return shard == 0 ? lateUs : 0;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 7, 64})
   void shardsFillTheLinkAndNoTickOverbooksIt(int shards) {
@@ -53,6 +73,28 @@ class ShardsTest {
 
     assertThat(meanGrantedBytes(few)).isCloseTo(meanGrantedBytes(crowded), withinPercentage(10));
     assertThat(sentShare(rig)).isGreaterThan(0.97);
+  }
+
+  @ParameterizedTest(name = "with {0} viewers in the other shard")
+  @ValueSource(ints = {VIEWERS / 2, 1})
+  void aShardWhoseThreadIsLateSellsNextToNothingUntilItHasCaughtUp(int others) {
+    OneLate runner = new OneLate();
+    SiteRig rig = new SiteRig(new Auction(), VIEWERS, runner);
+    List<Viewer> late = joinShard(rig, 0, VIEWERS / 2);
+    List<Viewer> punctual = joinShard(rig, 1, others);
+    rig.run(15_000);
+    double usualBytes = grantedBytesIn(1_000, rig, late);
+
+    runner.lateUs = 200_000;
+    rig.run(50);
+    double punctualBytes = meanGrantedBytes(punctual);
+    assertThat(grantedBytesIn(1_000, rig, late)).isLessThan(usualBytes / 10);
+    assertThat(meanGrantedBytes(punctual) - punctualBytes).isGreaterThan(usualBytes / 4);
+    assertThat(rig.site.status().baseMisses()).isZero();
+
+    runner.lateUs = 0;
+    rig.run(7_000); // The price rose for what it could not buy.
+    assertThat(grantedBytesIn(1_000, rig, late)).isGreaterThan(usualBytes * 0.9);
   }
 
   @Test
@@ -82,6 +124,12 @@ class ShardsTest {
         .limit(count)
         .map(name -> rig.join(name, Hello.Need.NEWCOMER))
         .toList();
+  }
+
+  private static double grantedBytesIn(int ms, SiteRig rig, List<Viewer> viewers) {
+    double before = meanGrantedBytes(viewers);
+    rig.run(ms);
+    return meanGrantedBytes(viewers) - before;
   }
 
   private static double meanGrantedBytes(List<Viewer> viewers) {

@@ -52,6 +52,25 @@ class ShortTickTest {
     assertThat(mostGrantedUs(viewer)).isBetween(11_250, 12_500);
   }
 
+  @ParameterizedTest
+  @CsvSource({"5000, 1000, 12500", "39000, 50, 12500", "7000, 1000, 25000"})
+  void itSendsLongBurstsWhileWritesQueueAndBeforeItSellsLess(int lateUs, int forMs, int burstUs) {
+    SiteRig rig = new SiteRig(new Auction(), 500);
+    Viewer viewer = settled(rig);
+    rig.site.writesBehind(lateUs);
+    rig.run(forMs);
+    rig.site.writesBehind(0);
+    rig.run(1_900);
+
+    assertThat(rig.site.status().shortTicks()).isZero();
+    assertThat(mostGrantedUs(viewer)).isBetween(burstUs * 9 / 10, burstUs);
+
+    rig.run(200);
+    viewer.received.clear();
+    rig.run(3_000);
+    assertThat(mostGrantedUs(viewer)).isBetween(11_250, 12_500);
+  }
+
   private static Viewer settled(SiteRig rig) {
     Viewer viewer = rig.join(1).getFirst();
     viewer.bytesPerSecond = BYTES_A_MS * 1_000;

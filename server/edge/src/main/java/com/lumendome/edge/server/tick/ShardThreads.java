@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.tick;
 
+import static com.lumendome.transport.MachineLoop.nowUs;
+
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.ShardRunner;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,17 @@ public final class ShardThreads implements ShardRunner {
     outbox.naps.wake();
     step.await();
     collect();
+  }
+
+  /** A site's only shard writes on all threads, and so is as late as the slowest. */
+  @Override
+  public long behindUs(int shard) {
+    return width == 1 ? outbox.behindUs(nowUs()) : outbox.behindUs(owners.get(shard), nowUs());
+  }
+
+  /** What the whole site must sell less for. It moves sales away from one late shard instead. */
+  long meanBehindUs() {
+    return IntStream.range(0, width).mapToLong(this::behindUs).sum() / width;
   }
 
   /** Gives the site's thread all shards, until it releases them. */

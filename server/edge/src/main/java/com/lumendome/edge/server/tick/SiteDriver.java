@@ -24,6 +24,7 @@ public final class SiteDriver implements PeerMachine {
   private final int cores = Runtime.getRuntime().availableProcessors();
   private final MachineLoop loop;
   private final WriteDispatcher outbox;
+  private final ShardThreads shards;
   private final SiteFigures figures;
   private final Site site;
   private final Intake intake;
@@ -39,6 +40,7 @@ public final class SiteDriver implements PeerMachine {
       MeterRegistry meters) {
     this.outbox = outbox;
     this.loop = loop;
+    this.shards = shards;
     figures = new SiteFigures(record, meters);
     site = sites.apply(figures);
     intake = new Intake(site, loop, outbox, shards, meters);
@@ -80,9 +82,10 @@ public final class SiteDriver implements PeerMachine {
   public void tick(long startUs) {
     figures.startTick(site.viewers() > 0, startUs);
     outbox.naps.ticked(startUs, site.tickUs());
-    site.writesBehind(outbox.behindUs(startUs));
+    long behindUs = shards.meanBehindUs();
+    site.writesBehind(behindUs);
     site.coresInUse(serving.inUse(startUs), cores);
-    site.wireBehind(outbox.bookedUs(startUs));
+    site.wireBehind(outbox.bookedUs(behindUs, startUs));
 
     intake.takeIn();
     long nowUs = nowUs();

@@ -10,8 +10,14 @@ import java.util.function.IntConsumer;
  * as they are. See journal/far-herding.md.
  */
 public final class TickPriority {
-  /** Three times another thread's share of a core. */
-  private static final int NICE = -5;
+  /**
+   * Nine times another thread's share of a core. With three times, a join left the writers under a
+   * third of four cores. See journal/late-writers.md.
+   */
+  private static final int NICE = -10;
+
+  /** Here the writers may need every core, and handshakes must still go on. */
+  private static final int FEW_CORES_NICE = -5;
 
   /** Every viewer waits while the site's thread has no core, so it goes before the writers too. */
   private static final int SITE_NICE = -15;
@@ -40,7 +46,8 @@ public final class TickPriority {
   public void follow(boolean cpuOnlyForBase) {
     if (raised != (ample || cpuOnlyForBase)) {
       raised = !raised;
-      setNice.accept(raised ? NICE : 0);
+      int nice = ample ? NICE : FEW_CORES_NICE;
+      setNice.accept(raised ? nice : 0);
     }
   }
 }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -28,7 +29,7 @@ public final class WriteDispatcher {
   private final WireGate gate;
 
   /** Every thread that has ever had a viewer stays in it. */
-  private final Map<EventLoop, WriteQueue> queues = new ConcurrentHashMap<>();
+  private final Map<Executor, WriteQueue> queues = new ConcurrentHashMap<>();
 
   private final List<Gathered> gathered = new ArrayList<>();
   private final ThreadLocal<List<Gathered>> lane = ThreadLocal.withInitial(() -> gathered);
@@ -88,10 +89,16 @@ public final class WriteDispatcher {
     return queues.values().stream().mapToLong(queue -> queue.behindUs(nowUs)).max().orElse(0);
   }
 
+  /** The same, for one thread's writes. */
+  public long behindUs(Executor thread, long nowUs) {
+    WriteQueue queue = queues.get(thread);
+    return queue == null ? 0 : queue.behindUs(nowUs);
+  }
+
   /** How far ahead the wire is booked. Writes that are late for want of room on it count too. */
-  public long bookedUs(long nowUs) {
+  public long bookedUs(long behindUs, long nowUs) {
     return plan.backlogUs(nowUs)
-        + (gate.shutSince(nowUs - WireGate.CREDIT_US) ? behindUs(nowUs) : 0);
+        + (gate.shutSince(nowUs - WireGate.CREDIT_US) ? behindUs : 0);
   }
 
   /** Any thread may ask. */
@@ -101,7 +108,11 @@ public final class WriteDispatcher {
 
   /** Adds a write that needs no time on the wire. It follows those before it on its thread. */
   void add(EventLoop loop, Runnable write) {
-    lane.get().add(new Gathered(queueOf(loop), new Write(0, null, write), 0, null, false));
+    add(queueOf(loop), write);
+  }
+
+  private void add(WriteQueue queue, Runnable write) {
+    lane.get().add(new Gathered(queue, new Write(0, null, write), 0, null, false));
   }
 
   /**
@@ -147,15 +158,15 @@ public final class WriteDispatcher {
 
   /** The last thread to come to the task runs it. */
   private void addToAll(Runnable task) {
-    List<EventLoop> loops = List.copyOf(queues.keySet());
-    AtomicInteger left = new AtomicInteger(loops.size() + 1);
+    List<WriteQueue> all = List.copyOf(queues.values());
+    AtomicInteger left = new AtomicInteger(all.size() + 1);
     Runnable arrive =
         () -> {
           if (left.decrementAndGet() == 0) {
             task.run();
           }
         };
-    loops.forEach(loop -> add(loop, arrive));
+    all.forEach(queue -> add(queue, arrive));
     arrive.run();
   }
 }

@@ -65,6 +65,15 @@ public final class CpuGovernor {
   /** In a rush, handshakes are owed this share of the cores, beside one for the JVM's own work. */
   private static final double CALLERS_CORE_SHARE = 0.25;
 
+  /** What short bursts take off an answer's wait. Writes that are later than this undo that. */
+  private static final long TIGHT_LATE_US = 6_000;
+
+  /** So that one pause, however long, does not count. */
+  private static final double TIGHT_MEMORY_US = 100_000;
+
+  /** Long bursts end the lateness, so they stay for this long after it. */
+  private static final long TIGHT_US = 2_000_000;
+
   private final TickLength tick;
 
   /** The share of the time that ticks have covered. */
@@ -87,6 +96,8 @@ public final class CpuGovernor {
   private long firstWaitAtUs;
   private long lastWaitAtUs = Long.MIN_VALUE / 2;
   private boolean rush;
+  private double recentLateUs;
+  private long tightForUs;
 
   public CpuGovernor(TickLength tick) {
     this.tick = tick;
@@ -138,6 +149,9 @@ public final class CpuGovernor {
     // To sell less helps callers only if sharp tiles take the cores that they wait for.
     long callersLateUs = rush && crowdsOutCallers ? callerWaitUs - USUAL_CALLER_WAIT_US : 0;
     limitSales(Math.max(writesLateUs, callersLateUs), sentShare);
+    recentLateUs += (Math.min(writesLateUs, 2 * TIGHT_LATE_US) - recentLateUs) * tick.us() / TIGHT_MEMORY_US;
+    tightForUs = recentLateUs > TIGHT_LATE_US ? TIGHT_US : tightForUs - sinceUs;
+
     fullUs = failover ? FULL_IN_FAILOVER_US : FULL_US;
     // The site's own thread can be the one that is short, and the writers then have little to do.
     long viewersLateUs = writesLateUs + Math.max(0, sinceUs - tick.us());
@@ -157,6 +171,11 @@ public final class CpuGovernor {
   /** The share of this tick that the CPU can write. Only urgent base layer may pass it. */
   public double tickShare() {
     return tickShare;
+  }
+
+  /** Whether writes have lately queued for CPU, even if all that was sold has left. */
+  public boolean tight() {
+    return tightForUs > 0;
   }
 
   /** How many ticks have sold less than the link because CPU was short. */
