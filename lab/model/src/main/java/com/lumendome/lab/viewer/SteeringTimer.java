@@ -1,6 +1,6 @@
 package com.lumendome.lab.viewer;
 
-import com.lumendome.edge.site.link.LinkBudget;
+import com.lumendome.edge.site.link.TickLength;
 import com.lumendome.lab.report.SteeringTally.Kind;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.protocol.Ability;
@@ -132,8 +132,9 @@ final class SteeringTimer implements PlayerObserver {
     }
   }
 
-  private static long tickAfter(Visit visit, long atUs) {
+  private long tickAfter(Visit visit, long atUs) {
     long beatUs = visit.clock.at(visit.beatSiteUs);
-    return beatUs + Math.ceilDiv(atUs - beatUs, LinkBudget.TICK_US) * LinkBudget.TICK_US;
+    long tickUs = new TickLength(stage.scenario().site(visit.site).capacity()).us();
+    return beatUs + Math.ceilDiv(atUs - beatUs, tickUs) * tickUs;
   }
 }

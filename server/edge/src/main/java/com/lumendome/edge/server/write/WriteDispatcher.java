@@ -97,8 +97,7 @@ public final class WriteDispatcher {
 
   /** How far ahead the wire is booked. Writes that are late for want of room on it count too. */
   public long bookedUs(long behindUs, long nowUs) {
-    return plan.backlogUs(nowUs)
-        + (gate.shutSince(nowUs - WireGate.CREDIT_US) ? behindUs : 0);
+    return plan.backlogUs(nowUs) + (gate.shutSince(nowUs - WireGate.CREDIT_US) ? behindUs : 0);
   }
 
   /** Any thread may ask. */

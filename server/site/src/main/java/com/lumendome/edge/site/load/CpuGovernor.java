@@ -149,7 +149,8 @@ public final class CpuGovernor {
     // To sell less helps callers only if sharp tiles take the cores that they wait for.
     long callersLateUs = rush && crowdsOutCallers ? callerWaitUs - USUAL_CALLER_WAIT_US : 0;
     limitSales(Math.max(writesLateUs, callersLateUs), sentShare);
-    recentLateUs += (Math.min(writesLateUs, 2 * TIGHT_LATE_US) - recentLateUs) * tick.us() / TIGHT_MEMORY_US;
+    recentLateUs +=
+        (Math.min(writesLateUs, 2 * TIGHT_LATE_US) - recentLateUs) * tick.us() / TIGHT_MEMORY_US;
     tightForUs = recentLateUs > TIGHT_LATE_US ? TIGHT_US : tightForUs - sinceUs;
 
     fullUs = failover ? FULL_IN_FAILOVER_US : FULL_US;
