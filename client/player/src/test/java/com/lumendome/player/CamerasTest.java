@@ -78,6 +78,34 @@ class CamerasTest {
   }
 
   @Test
+  void eachCameraIsAskedForInAv1OnlyIfItHasATwin() {
+    TinyShow twin = new TinyShow(4);
+    rig.player.addCameras(List.of(new Camera(CROWD.id(), twin.id())));
+    assertThat(switchTo(1).hello.can(Ability.AV1)).isFalse();
+
+    Socket next = switchTo(3).welcome(twin).base(1, 3);
+    rig.runTo(3_100);
+
+    assertThat(next.hello.can(Ability.AV1)).isTrue();
+    assertShows(4, 1_100);
+  }
+
+  @Test
+  void aSiteThatDiesDuringASwitchLeavesItToANeighbor() {
+    rig = playing(new PlayerRig(1, "home", "other"));
+    rig.player.closed(switchTo(1), rig.nowUs);
+    rig.runTo(3_200);
+    assertShows(1, 1_200);
+
+    assertThat(rig.last().address).isEqualTo("other");
+    assertThat(rig.last().camera).isEqualTo(1);
+    rig.last().welcome(DRUMS).base(1, 4);
+    rig.runTo(3_300);
+    assertShows(2, 1_300);
+    assertThat(rig.player.stats().moves()).isEqualTo(1);
+  }
+
+  @Test
   void aChangeOfMindKeepsWhatIsInHandAndAThirdCameraReplacesTheSecond() {
     switchTo(1).welcome(DRUMS).base(1, 2);
     assertThat(switchTo(0).hello.playhead().baseFrom()).isEqualTo(10);
