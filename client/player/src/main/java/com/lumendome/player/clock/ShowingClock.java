@@ -140,7 +140,10 @@ public final class ShowingClock {
       clock.forgetStill();
     }
     long floorUs = clock.shownUs();
-    boolean lost = !placed || Math.abs(aheadUs) > FAR_US;
+    long nextUs = (Math.floorDiv(targetUs + LEAD_US, Grid.SEGMENT_US) + 1) * Grid.SEGMENT_US;
+    // A latecomer whose own place comes before the one that it would jump to starts sooner there.
+    boolean onTheWay = targetUs >= 0 && aheadUs > 0 && clock.positionUs() < nextUs;
+    boolean lost = (!placed && !onTheWay) || Math.abs(aheadUs) > FAR_US;
     placed = true;
     if (aheadUs > 0 && (!lost || clock.positionUs() == floorUs)) {
       if (waits || aheadUs > NEAR_US || !clock.isAtShown()) {
@@ -153,7 +156,6 @@ public final class ShowingClock {
     if (aheadUs < -nearUs && inHandUs >= Math.min(endUs(), targetUs + LEAD_US)) {
       return new Jump(targetUs, nowUs);
     }
-    long nextUs = (Math.floorDiv(targetUs + LEAD_US, Grid.SEGMENT_US) + 1) * Grid.SEGMENT_US;
     long toUs = Math.max(floorUs, targetUs < 0 ? 0 : nextUs);
     if (waits && !lost) {
       clock.startAt(nowUs);
