@@ -208,6 +208,12 @@ The outside cases were not all played on 0.7.0, so more of them may need a copy.
 | `UntiledRivalIT`, the rival's rate | 0.96 Mbps of picture in place of 1.02, since the sound takes more | The same tolerance |
 | `SourcePictureTest.theLevelsKeepTheDetailUpTo8K` | New H.264 shows have one width | The old widths are still asserted for AV1 and for earlier encodings |
 
+## Leaving a strained site
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `StandbyTest.aSiteThatHasSaidItIsStrainedIsNotLeftOnItsNeighborsWordAlone` | `aSiteThatHasSaidItIsStrainedIsLeftOnItsNeighborsWordOnlyAfterASecond` | The rule [has changed](bugs/strained-site-is-left-late.md). It pinned the move to 2.2 s within 20 ms, and now pins it to 1 s as closely |
+
 ## The auction's fake site
 
 Its viewers now have the 30 ms of margin that every real session has. No assertion changed. Without that margin `AuctionTest.aViewerThatFillsItsOwnLinkIsStillServedAfterATurn` fails, since a segment is now sent with [less time to spare](own-links.md).

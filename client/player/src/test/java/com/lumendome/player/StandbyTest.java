@@ -53,16 +53,16 @@ class StandbyTest {
   }
 
   @Test
-  void aSiteThatHasSaidItIsStrainedIsNotLeftOnItsNeighborsWordAlone() {
+  void aSiteThatHasSaidItIsStrainedIsLeftOnItsNeighborsWordOnlyAfterASecond() {
     home.say(new Pace(Slowness.SHORT_OF_CPU, 500, 400)).beating = false;
     standby.hedging().standBy();
     rig.runTo(6_690);
     assertThat(standby.sent(Start.class)).isEmpty();
     rig.runTo(6_720);
     standby.welcome().base(14, 15);
-    rig.runTo(8_180);
+    rig.runTo(6_980);
     assertThat(rig.player.stats().site()).isEqualTo("home");
-    rig.runTo(8_200);
+    rig.runTo(7_000);
 
     assertThat(rig.player.stats().site()).isEqualTo(standby.address);
   }

@@ -24,6 +24,12 @@ final class MovePolicy {
   /** More than TCP's backoff adds to a dropout of 600 ms, or to three losses in a row. */
   private static final long MAX_BLAME_US = 1_500_000;
 
+  /**
+   * A site that is short of CPU may be this late with its viewers and its neighbors alike. By then
+   * its seats have lapsed, so to wait longer could save no sharp tile.
+   */
+  private static final long STRAINED_SILENCE_US = 1_000_000;
+
   /** Blame fades this many times slower than it grows, so that short silences add up. */
   private static final int FADING = 4;
 
@@ -162,7 +168,8 @@ final class MovePolicy {
     blameUs = clamp(blameUs, 0, MAX_BLAME_US);
     // A site that flaps speaks now and then, which must not call the search off.
     blamed = blamed ? blameUs > MAX_BLAME_US / 2 : blameUs == MAX_BLAME_US;
-    if ((lost && !playing.isStrained()) || blamed || (silent && playing.askedToLeave())) {
+    boolean mayBeLate = playing.isStrained() && nowUs - playing.heardAtUs < STRAINED_SILENCE_US;
+    if ((lost && !mayBeLate) || blamed || (silent && playing.askedToLeave())) {
       return Motive.LOST;
     }
     if (!playing.delivered || (silent ? !vouched : deadline.isMissed(playing))) {
