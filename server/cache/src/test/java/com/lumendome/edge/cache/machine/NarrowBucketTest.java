@@ -34,6 +34,20 @@ class NarrowBucketTest {
     assertThat(new ColdFleet(1, 1, 500).play(4)).isEqualTo(Grid.TOP_LEVEL);
   }
 
+  @Test
+  void aSiteThatWasCutOffDoesNotTakeThatForANarrowBucket() {
+    ColdFleet showing = new ColdFleet(1, 1, 500);
+    CacheRig site = showing.rigs.getFirst();
+    site.cache.useStores(ColdFleet.CACHES.subList(0, 1), 0);
+    showing.play(4);
+    site.sources.values().forEach(source -> source.dead = true);
+    showing.play(6);
+    site.sources.values().forEach(CacheRig.Far::mend);
+    showing.play(2);
+
+    assertThat(showing.play(6)).isEqualTo(Grid.TOP_LEVEL);
+  }
+
   /** At most levels 4, 3 and 3 can come in time. A tile that comes late counts as level 0. */
   @ParameterizedTest
   @CsvSource({"8, 2, 3", "8, 1, 2", "0, 0.5, 1.5"})

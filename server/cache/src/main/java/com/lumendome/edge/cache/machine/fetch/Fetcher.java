@@ -177,6 +177,9 @@ public final class Fetcher {
     baseBytesPerSecond = viewersBaseBytesPerSecond;
     load.tick(fetchedBytes(), !running.isEmpty(), forSources.pressingBytes());
     window.inFlight(remotes.flyingBytes(false), remotes.flyingBytes(true));
+    if (remotes.isCutOff()) {
+      window.cutOff();
+    }
     window.measured(remotes.widthBytes());
     window.tick(price.demandBytesPerSecond() + BASE_WEIGHT * (double) baseBytesPerSecond);
     remotes.backlog.tick(window.hasGivenWay());

@@ -75,6 +75,7 @@ final class FillWindow {
   private long halvedAtMs;
   private long answeredAtMs;
   private long basesLateAtMs;
+  private long cutOffAtMs;
   private double peakBytes;
 
   /**
@@ -152,6 +153,9 @@ final class FillWindow {
    *     by itself has only met a lost packet
    */
   void answered(boolean sharp, long answerBytes, long askedAtMs, Queue queue, boolean late) {
+    if (askedAtMs <= cutOffAtMs) {
+      return;
+    }
     boolean queued = queue == Queue.SEEN;
     boolean slowerThanPlay = time.nowMs() - askedAtMs > Grid.SEGMENT_MS;
     if (!sharp && queued && late && slowerThanPlay) {
@@ -175,6 +179,13 @@ final class FillWindow {
     } else if (queue == Queue.NONE && !late && usedAtMs >= askedAtMs) {
       widen(rounds, Math.min(1, answerBytes / bytes));
     }
+  }
+
+  /** No source is in reach. How long the answers that are owed take says nothing of their path. */
+  void cutOff() {
+    cutOffAtMs = time.nowMs();
+    flownByteMs = 0;
+    cameBytes = 0;
   }
 
   /** Takes what the paths have been measured to take at once. */
