@@ -26,7 +26,11 @@ Single simulated runs, with mirrored sites in three regions, steering off, and a
 
 In the first fleet the origins sent each byte once. It stays 3 dB below wide origins, and the cause was not traced.
 
+## Keepers whose links are full
+
+An auction sells any link out, so a keeper gave lone viewers only 3% of it, and refused the rest. Its askers then went to the origins, whose price rose to its limit and stopped them from buying at all, even from keepers with room.
+A kept tile that a viewer waits for now counts as one that has no other source, and may take up to 40%. [The next target](next-target.md#with-kept-tiles) has the gain. Its cost to a keeper that is truly full was not measured.
+
 ## Not measured
 
-- Keepers whose own links are full. They give lone viewers only 3% of such a link, so they should help little without `fill_mbps`.
 - Real processes, and a disk that viewers have filled.

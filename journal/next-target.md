@@ -2,7 +2,7 @@
 
 **Question.** What limits 200,000 viewers on 240 uneven sites with 1,000 two-hour shows first?
 
-**Answer.** The origins, once a region is lost. Its viewers go to sites that do not hold their shows.
+**Answer.** The origins, once a region is lost. Its viewers go to sites that do not hold their shows. [With kept tiles](#with-kept-tiles), it is the second that their failover takes.
 
 ## At full size
 
@@ -34,6 +34,39 @@ The same scenario with 10,000 viewers on 24 sites of 10 Gbps, the usual skew, on
 | 20 Mbps a site | Also what [placement](placement.md) gives them | 4.7 | 4.1 | 30.31 |
 
 `cache.warm` does not include placement, so for the last row a patch gave every site each show's catalogue, and the base layers that it owns for its region. **The target of no stall is missed either way.** By reading, a base layer that is due goes past its owner to the origins, though the owner has it (`SourceOrder.hasTime`). Sites [now ask one that has the show](bugs/lost-region-stalls-behind-narrow-origins.md), and the middle row now stalls for under 0.1 s. Refugees' sharp tiles are at no owner, so they stay blurred.
+
+## With kept tiles
+
+`cache.kept` starts each site with the [tiles that it keeps](kept-tiles.md), and the scenario now has that, the mirror and narrow origins. A tenth of it has 20,000 viewers on 24 sites, of whom 6,059 lose their region. Each row is one run of the synthetic show, and nobody stalled in any.
+
+| Sites also hold | The lost region's `worst5_db`, by site | Their base layer in view | All viewers' `worst5_db` | `mean_db` |
+|---|---|---|---|---|
+| Base layers | 29.8 to 29.9 | 8 to 11% | 30.84 | 42.12 |
+| Kept tiles, for 3% of a link | 30.4 to 31.1 | 6 to 8% | 32.40 | 42.17 |
+| **Kept tiles, for up to 40%** | **33.1 to 34.2** | 3 to 4% | 35.25 | 42.24 |
+
+- **The first guess** was that the origins' price should not apply to kept tiles. Without it sites bought what nobody would send, and the lost region's base share doubled.
+- A site also takes its supply to be at most the origins' stated links. Without that bound, a fleet of 2,400 viewers gained 0.3 to 0.7 dB in the lost region, lost 0.3 dB of mean, and fetched twice as much. It was left, since the bound is 4.8 Gbps at full size.
+
+**What limits it now is the failover itself.** Two seconds after the crash the base layer's share is under 1% again. A refugee is blurred for about 0.8 s: 0.4 s while its seat lapses, as at a refuge that has its show, and 0.4 s more because the refuge orders tiles only once it may grant them. The player is there half a second earlier.
+To order in that time would need the auction to choose levels for a viewer that may not buy yet. That was not built.
+
+Half of the target was played with the table of a film of an orchestra, and judged: 100,000 viewers on 120 sites, two of them of 100 Gbps.
+
+| Figure | Value |
+|---|---|
+| Promises broken, seconds stalled | 0 |
+| Viewers that failed over | 20,865 |
+| Slowest to resume | 1.42 s |
+| `worst5_db` | 41.35 |
+| The same in the lost region, by site | 34.9 to 37.3 |
+| Sent by the origins, on average | 0.11 Gbps of 2.4 |
+| The largest site's viewers | 13,382 |
+| Its cores, of 32, on average | 21.4 |
+| Its regrants' p99 | 130 ms |
+| Trace chunks that were saved when their viewers left | 82% |
+
+So next come the largest sites' CPU, and the traces, whose cause was not traced. The run took 14 minutes on four cores, with 21 GB alive and a record of 9.5 GB. The whole, with its record, did not fit in a heap of 37 GB.
 
 ## What the simulator needed
 

@@ -1,6 +1,7 @@
 # The next target, for 'lumen simulate' only: 200,000 viewers join 240 uneven sites at 17,000 a second,
 # and are scattered over 1,000 two-hour shows. The largest site has 20,000 on 100 Gbps. A fifth have
-# links under 10 Mbps, and a quarter lose their region. Each site holds what its own viewers want.
+# links under 10 Mbps, and a quarter lose their region. The origins have 20 Mbps for each site.
+# Each site holds what its own viewers want, every base layer, and the tiles that it keeps for the fleet.
 #   LUMEN_JAVA_OPTS='-Xmx36g -XX:ObjectAlignmentInBytes=16 -XX:+UseParallelGC' \
 #     lumen simulate scenarios/next-target.yaml --no-check --out out/next-target
 name: next-target
@@ -10,7 +11,8 @@ routed: true
 registrar_groups: 4
 trace_groups: 6
 origin_rtt_ms: 50
-cache: {memory_mb: 2048, disk_mb: 140000000, warm: true}
+origin_mbps: 2400
+cache: {memory_mb: 2048, disk_mb: 140000000, warm: true, mirrored: true, kept: true}
 generate:
   viewers: 200000
   sites: 240

@@ -221,6 +221,7 @@ public record Scenario(
    *
    * @param warm whether sites hold their viewers' shows when the run starts
    * @param mirrored whether they then hold every show's base layer
+   * @param kept whether they then hold the sharp tiles that they keep for the fleet
    * @param poolSeconds how many distinct segments the synthetic shows are made of
    */
   public record Cache(
@@ -228,15 +229,16 @@ public record Scenario(
       Optional<Integer> diskMb,
       boolean warm,
       boolean mirrored,
+      boolean kept,
       Optional<Integer> poolSeconds) {
     public static final Cache DEFAULT = new Cache(Optional.empty(), Optional.empty(), false);
 
     public Cache(Optional<Integer> memoryMb, Optional<Integer> diskMb, boolean warm) {
-      this(memoryMb, diskMb, warm, false, Optional.empty());
+      this(memoryMb, diskMb, warm, false, false, Optional.empty());
     }
 
     public Cache withMirror() {
-      return new Cache(memoryMb, diskMb, warm, true, poolSeconds);
+      return new Cache(memoryMb, diskMb, warm, true, kept, poolSeconds);
     }
   }
 

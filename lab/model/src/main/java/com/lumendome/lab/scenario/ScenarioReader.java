@@ -198,12 +198,18 @@ public final class ScenarioReader {
   }
 
   private static Cache cache(YamlValue cache) {
-    cache.only("memory_mb", "disk_mb", "warm", "mirrored", "pool_seconds");
+    cache.only("memory_mb", "disk_mb", "warm", "mirrored", "kept", "pool_seconds");
+    boolean mirrored = cache.find("mirrored").map(YamlValue::flag).orElse(false);
+    boolean kept = cache.find("kept").map(YamlValue::flag).orElse(false);
+    if (kept && !mirrored) {
+      throw cache.get("kept").error("'kept' needs 'mirrored', since a site mirrors first");
+    }
     return new Cache(
         cache.find("memory_mb").map(mb -> mb.integer(16, 1 << 20)),
         cache.find("disk_mb").map(mb -> mb.integer(0, 1 << 29)),
         cache.find("warm").map(YamlValue::flag).orElse(false),
-        cache.find("mirrored").map(YamlValue::flag).orElse(false),
+        mirrored,
+        kept,
         cache.find("pool_seconds").map(seconds -> seconds.integer(64, Manifest.MAX_SEGMENTS)));
   }
 

@@ -149,10 +149,10 @@ public final class SiteProgram implements Program, SiteLog {
     if (log != null && spec.machines().count() > 1) {
       log.tieClocks(host::clockUs, host.lane()::nowUs);
     }
+    cache = new SimulatedCache(world, spec, host, disk);
     if (starts.isEmpty()) {
       stockDisk();
     }
-    cache = new SimulatedCache(world, spec, host, disk);
 
     cache.machine().useCatalogue(world.catalogue());
     starts.add(new GrantTimes(spec.id()));
@@ -231,6 +231,11 @@ public final class SiteProgram implements Program, SiteLog {
           .map(Scenario.Show::id)
           .filter(show -> !warm.contains(show))
           .forEach(show -> disk.mirror(world.show(show)));
+    }
+    if (scenario.backend().cache().kept()) {
+      world.keptExtents().of(spec.id(), cache().machine()).stream()
+          .filter(extent -> !warm.contains(extent.show()))
+          .forEach(extent -> disk.keep(world.show(extent.show()), extent.firstSegment()));
     }
   }
 

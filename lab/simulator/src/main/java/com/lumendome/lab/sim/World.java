@@ -9,6 +9,7 @@ import com.lumendome.lab.scenario.Fault;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.sim.engine.Engine;
 import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.lab.sim.media.KeptExtents;
 import com.lumendome.lab.sim.media.PhantomShow;
 import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.media.Digest;
@@ -51,6 +52,7 @@ public final class World {
   private final Map<String, OriginProgram> origins = new HashMap<>();
   private final Map<String, StoreProgram> stores = new LinkedHashMap<>();
   private final DistinctBytes fetchedFromOrigins = new DistinctBytes();
+  private final KeptExtents keptExtents = new KeptExtents(shows);
 
   /** Takes the folder in which sites keep their logs, or null if they keep none. */
   World(Scenario scenario, SimulationSettings settings, Assets assets, @Nullable Path runFolder) {
@@ -117,6 +119,10 @@ public final class World {
 
   PhantomShow show(String id) {
     return Objects.requireNonNull(shows.get(id), id);
+  }
+
+  KeptExtents keptExtents() {
+    return keptExtents;
   }
 
   List<ListedShow> catalogue() {

@@ -23,6 +23,8 @@ public final class Assets {
   private static final int MOST_WHOLE_SEGMENTS = 50_000;
 
   private final Map<SegmentPool, PhantomShow> pools = new ConcurrentHashMap<>();
+  private final Map<Map.Entry<EncodedFilm, Integer>, PhantomShow> filmPools =
+      new ConcurrentHashMap<>();
   private final Map<ShowKey, PhantomShow> shows = new ConcurrentHashMap<>();
   private final Map<Map.Entry<Film, Integer>, EncodedFilm> films = new HashMap<>();
   private final Map<TraceSource, Trace> traces = new ConcurrentHashMap<>();
@@ -40,18 +42,30 @@ public final class Assets {
     boolean pooled =
         scenario.shows().stream().mapToLong(Scenario.Show::seconds).sum() > MOST_WHOLE_SEGMENTS
             || scenario.backend().cache().poolSeconds().isPresent();
-    SegmentPool segments = pooled && show.video() == null ? SegmentPool.of(scenario, show) : null;
+    SegmentPool segments = pooled ? SegmentPool.of(scenario, show) : null;
     ShowKey key =
         new ShowKey(show.id(), show.seconds(), show.seed(), show.video(), byteScale, segments);
     Film video = show.video();
     if (video != null) {
-      return kept(shows, key, () -> new PhantomShow(show, film(scenario, video)));
+      return kept(shows, key, () -> filmShow(show, film(scenario, video), segments));
     }
     if (segments == null) {
       return kept(shows, key, () -> new PhantomShow(show, byteScale));
     }
     PhantomShow pool = kept(pools, segments, () -> new PhantomShow(segments));
     return kept(shows, key, () -> new PhantomShow(show, segments, pool));
+  }
+
+  private PhantomShow filmShow(Scenario.Show show, EncodedFilm film, @Nullable SegmentPool pool) {
+    if (pool == null) {
+      return new PhantomShow(show.id(), show.seconds(), film);
+    }
+    int filmSeconds = film.table().seconds();
+    int seconds = Math.ceilDiv(pool.maker().seconds(), filmSeconds) * filmSeconds;
+    return new PhantomShow(
+        show,
+        film,
+        kept(filmPools, Map.entry(film, seconds), () -> new PhantomShow("pool", seconds, film)));
   }
 
   /** The origin's index of each segment. */

@@ -32,6 +32,10 @@ public final class PhantomDisk {
     disk.warmLike(show.baseOnDisk());
   }
 
+  public void keep(PhantomShow show, int firstSegment) {
+    disk.keep(show.catalog(), firstSegment);
+  }
+
   public void backUp(Fault.Rollback rollback) {
     backups.put(rollback, disk.copy());
   }

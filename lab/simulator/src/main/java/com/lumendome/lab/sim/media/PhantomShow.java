@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +54,23 @@ public final class PhantomShow {
   }
 
   /** A show that repeats a film. */
-  PhantomShow(Scenario.Show show, EncodedFilm film) {
+  PhantomShow(String title, int seconds, EncodedFilm film) {
+    indexes = new AtomicReferenceArray<>(seconds);
+    source = segment -> film.table().index(segment, title.hashCode());
+    catalog = Catalog.of(title, film.format(), indexDigests());
+    id = catalog.manifest().id();
+  }
+
+  /** The same, with the digests of a pool that holds the film a whole number of times. */
+  PhantomShow(Scenario.Show show, EncodedFilm film, PhantomShow pool) {
+    int filmSeconds = film.table().seconds();
+    int offset = filmSeconds * Math.floorMod(show.id().hashCode(), pool.segments() / filmSeconds);
+    IntUnaryOperator number = segment -> (segment + offset) % pool.segments();
     indexes = new AtomicReferenceArray<>(show.seconds());
-    source = segment -> film.table().index(segment, show.id().hashCode());
-    catalog = Catalog.of(show.id(), film.format(), indexDigests());
+    source = segment -> pool.index(number.applyAsInt(segment));
+    List<Digest> digests =
+        IntStream.range(0, segments()).map(number).mapToObj(pool.catalog::indexDigest).toList();
+    catalog = Catalog.of(show.id(), film.format(), digests);
     id = catalog.manifest().id();
   }
 

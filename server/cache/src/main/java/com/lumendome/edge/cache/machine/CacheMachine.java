@@ -162,6 +162,11 @@ public final class CacheMachine implements TileSource, SiteCache {
     remotes.owners.useSharesOnDisk(shareOnDisk);
   }
 
+  /** The edges that keep a segment's sharp tiles for the fleet. */
+  public List<String> keepingEdges(Digest show, int segment) {
+    return remotes.owners.keepingEdges(show, segment);
+  }
+
   /**
    * Sets the stores, which are tried before the origins.
    *

@@ -212,9 +212,17 @@ public final class PeerDesk {
       boolean awaited = kind != FetchClass.BACKGROUND;
       return (awaited && need.rank() == OwnerRank.LAST_RESORT)
           || sparesNarrowOrigins()
+          || isKeptForAViewer()
           || (isForCrowd()
               && (outbox.hasSaved(openBytes)
                   || (awaited && (remotes.isCutOff() || remotes.areNarrow()))));
+    }
+
+    /** Tiles are kept only behind origins that could not send them. */
+    private boolean isKeptForAViewer() {
+      return kind == FetchClass.SHARP
+          && remotes.owners.keepsTiles(request.show(), request.segment())
+          && disk.stored(request.show(), request.segment()).isWhole();
     }
 
     /** Any two viewers of a segment share its base layer. One that is due must be at hand. */

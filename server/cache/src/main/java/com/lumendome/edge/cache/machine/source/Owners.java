@@ -178,8 +178,15 @@ public final class Owners {
 
   /** Whether this edge is one of the two that keep a segment's sharp tiles for the fleet. */
   public boolean keepsTiles(Digest show, int segment) {
-    return own.machineFor(show, segment, true) == null
-        && tileKeepers(show, segment).stream().anyMatch(this::isOwn);
+    return keepingEdges(show, segment).contains(own.machines.getFirst().name);
+  }
+
+  /** The names of those two, which are the same at every edge. */
+  public List<String> keepingEdges(Digest show, int segment) {
+    long key = key(show, segment / SEGMENTS_A_MACHINE);
+    return tileKeepers(show, segment).stream()
+        .map(site -> winner(site.machines, key, true).name)
+        .toList();
   }
 
   public boolean hasRegions() {
