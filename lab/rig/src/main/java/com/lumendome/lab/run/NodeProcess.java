@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -187,6 +188,10 @@ public final class NodeProcess {
       ofThisStart = Usage.of(process().toHandle()).orElse(ofThisStart);
     }
     return ofEarlierStarts.then(ofThisStart);
+  }
+
+  Optional<Long> residentMb() {
+    return running() ? Usage.residentMb(process().toHandle()) : Optional.empty();
   }
 
   private Path spareDisk(String name) {

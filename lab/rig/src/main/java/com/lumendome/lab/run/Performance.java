@@ -9,6 +9,7 @@ import com.lumendome.control.client.ControlClient;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.meters.BackendMeters;
+import com.lumendome.lab.run.meters.Drift;
 import com.lumendome.lab.run.meters.OriginMeter;
 import com.lumendome.lab.run.meters.SiteUsageMeter;
 import com.lumendome.lab.scenario.Fault;
@@ -22,6 +23,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One playing of a scenario's viewers and faults on a cluster that is ready. */
@@ -52,14 +54,16 @@ final class Performance {
   private final Rig rig;
   private final RunListener listener;
   private final List<CrowdProcess> crowds;
+  private final Drift drift;
   private long zeroNs;
 
   /** It measures, and applies the faults of, those nodes that the rig has. */
-  Performance(Scenario scenario, Rig rig, RunListener listener, List<CrowdProcess> crowds) {
+  Performance(Scenario scenario, Rig rig, RunListener listener, List<CrowdProcess> crowds, Drift drift) {
     this.scenario = scenario;
     this.rig = rig;
     this.listener = listener;
     this.crowds = crowds;
+    this.drift = drift;
   }
 
   /** Takes how long the crowds need, once they know the start. */
@@ -136,6 +140,12 @@ final class Performance {
     for (long atUs = 0; atUs < scenario.durationUs(); ) {
       atUs = Math.min(atUs + 1_000_000, scenario.durationUs());
       sleepUntil(atUs);
+      if (drift.isDue(atUs)) {
+        drift.sample(
+            scenario.nodesAndBuckets().stream()
+                .filter(rig::has)
+                .collect(Collectors.toMap(id -> id, id -> rig.node(id).residentMb())));
+      }
       listener.playing(
           atUs,
           scenario.durationUs(),

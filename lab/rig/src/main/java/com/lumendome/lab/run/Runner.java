@@ -7,6 +7,7 @@ import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.disk.ThrottledDisk;
+import com.lumendome.lab.run.meters.Drift;
 import com.lumendome.lab.run.meters.LinkAudit;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.RunNetwork;
@@ -53,6 +54,7 @@ public final class Runner {
   private final CoreShares cores;
   private final RunFolder folder;
   private final RunListener listener;
+  private final Drift drift;
   private final Children children = new Children();
   private final Alarm alarm = new Alarm();
 
@@ -82,6 +84,7 @@ public final class Runner {
                     ? PacketPaths.VIEWER_WEIGHT
                     : 1);
     this.mode = mode;
+    drift = new Drift(scenario.durationUs());
     this.folder = new RunFolder(out);
     this.listener = listener;
     this.cores = CoreShares.onThisMachine(scenario);
@@ -170,7 +173,7 @@ public final class Runner {
     Optional<Thread> finishing = Optional.ofNullable(upgrade).map(it -> it.finishWhenDue(rig));
     try {
       return new Performance(
-              scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig))
+              scenario, rig, listener, CrowdProcess.start(plan, scenario, List.of(), rig), drift)
           .play(Crowd.timeToBook(scenario).dividedBy((long) plan.slowdown()));
     } finally {
       finishing.ifPresent(Thread::interrupt);
@@ -219,9 +222,12 @@ public final class Runner {
     finish.keepViewings(rig.cluster(), site -> rig.node(site).running());
     rig.stopSites(scenario);
     children.close();
-    return finish.judge(
-        plan.facts(scenario, mode.label(), seen.faults(), seen.sites(), seen.origins()),
-        List.of(folder.root()));
+    JudgedRun run =
+        finish.judge(
+            plan.facts(scenario, mode.label(), seen.faults(), seen.sites(), seen.origins()),
+            List.of(folder.root()));
+    return new JudgedRun(
+        run.report(), run.verdict(), run.notes() + drift.summary(run.report().timeline()));
   }
 
   private void cleanUp() {

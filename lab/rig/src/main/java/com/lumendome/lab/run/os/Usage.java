@@ -21,14 +21,21 @@ public record Usage(Duration cpu, long peakRssKb) {
 
   /** Empty if the process has ended. */
   public static Optional<Usage> of(ProcessHandle process) {
+    return statusKb(process, "VmHWM:")
+        .flatMap(kb -> process.info().totalCpuDuration().map(cpu -> new Usage(cpu, kb)));
+  }
+
+  /** At present. It too is empty if the process has ended. */
+  public static Optional<Long> residentMb(ProcessHandle process) {
+    return statusKb(process, "VmRSS:").map(kb -> kb >> 10);
+  }
+
+  private static Optional<Long> statusKb(ProcessHandle process, String key) {
     try {
-      Optional<Long> peakRssKb =
-          Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
-              .filter(line -> line.startsWith("VmHWM:"))
-              .map(line -> Long.parseLong(line.replaceAll("\\D", "")))
-              .findFirst();
-      return peakRssKb.flatMap(
-          kb -> process.info().totalCpuDuration().map(cpu -> new Usage(cpu, kb)));
+      return Files.readAllLines(Path.of("/proc/" + process.pid() + "/status")).stream()
+          .filter(line -> line.startsWith(key))
+          .map(line -> Long.parseLong(line.replaceAll("\\D", "")))
+          .findFirst();
     } catch (IOException ended) {
       return Optional.empty();
     }
