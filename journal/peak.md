@@ -120,6 +120,41 @@ No machine used more than 3.4 cores on average. In the last run the median site'
 The first guess was the network's jitter. But a simulation that delayed each viewer's reads by the probe's distribution, drawn anew every 100 ms, lost only 0.12 dB. It left out what is shared by all of a site's paths, and what TCP sees.
 Nor was it the 18 sites that said that they were short of CPU: they lost 3.3 dB, and the others 2.7. Crowds ran up to 734 ms late, and a late player asks for fewer tiles. So the next run should give the crowds machines of their own, on a network that costs no CPU.
 
+## Why it lost on separate machines
+
+**`worst5_db` is a long lever here.** The peak's mean is 44 dB and its base layer 30, so each 1% of viewer-seconds that falls to the base layer costs about 2.5 dB. One starved machine in 120, or a failover that takes a second longer, is enough for the loss that was seen.
+
+A cut of the peak was played at true speed on one idle machine of 32 cores: 2,000 viewers on six sites for 32 s, of which one crashes and one pauses for 1 s. Each row is one run. *Noise* is `noisy_host`. A slow connect waited for three draws of the probe's times above, by a patch that was not kept.
+
+| Trouble | Edges' JVM | `worst5_db` | Base layer in view | Regrant p99, ms |
+|---|---|---|---|---|
+| None, simulated | | 40.94 | 0.36% | 30 |
+| None | small | 39.34 | 0.68% | 104 |
+| None, and origins in place of the bucket | small | 39.15 | 0.87% | 62 |
+| Slow connects, for crowds and nodes | small | 39.00 | 0.88% | 65 |
+| The crowd loses a tenth of its time | small | 38.51 | 0.99% | 272 |
+| The crowd loses half | small | 37.28 | 1.94% | 422 |
+| Edges, two registrars and an origin lose a tenth | small | 36.93 | 1.86% | 110 |
+| *With the fixes below* | | | | |
+| The last again | small | 37.33 | 1.76% | 109 |
+| The same | large | 37.95 | 1.46% | 95 |
+| None | large | 39.18 | 0.97% | 47 |
+| None, and origins in place of the bucket | large | 39.44 | 0.85% | 35 |
+| One edge loses half | large | 38.44 | 1.12% | 110 |
+| All lose a tenth, connects are slow, and a site is cut off from the cluster | large | 35.81 | 2.44% | 160 |
+
+No run missed a deadline, so the peak's missed ones were not reproduced. Its starved machine remains their only known cause.
+
+- **Stolen time at the edges costs most:** 1.2 to 2.4 dB for a tenth. Much of that came in two seconds, because viewers [left a crashed site a second late](bugs/strained-site-is-left-late.md) once it had been short of CPU. That is mended, and the blur of those seconds fell from 26 to 11% of a second. But the paused site's viewers then moved too, so the run gained only 0.4 dB.
+- **The crowd** costs 0.8 dB for a tenth, and 2.1 for half. **Slow connects and the bucket** cost no more than runs differ. The single bucket was a wrong guess.
+- **The rig ran the edges as small sites.** At a byte scale of 0.05 or less, a link of 10 Gbps is at most 500 Mbps, and with a small cache its edge gets no optimising compiler, no rehearsal, the serial collector and two cores. Yet it sends as many tiles as a real one. So the peak's run at 0.03 had such edges. `peak-region` now has large ones, which halves the regrants' p99.
+- **An idle machine is 1.5 to 1.8 dB below the simulation** in this cut, nearly all in the two seconds after each fault. A seat lapses 0.9 to 1.2 s after a crash, by chance, and a premiere's viewers all need their next segment at one instant, so a tenth of a second weighs much. With 600 viewers, and grants after 1.04 s in both, the gap was 0.36 dB. How much of the cut's gap is that chance was not measured.
+
+## One region, with crowds apart
+
+**The question,** written before any machine was borrowed: with the crowds on machines of their own, and a byte scale that the network carries, does `peak-region` stay within 0.5 dB of its simulation at true speed? If not, does the loss follow the machines' stolen CPU, or their network?
+One machine of 32 cores cannot say. The region needs over 42, and a network that holds up all of a machine's packets at once cannot be had there.
+
 ## The busiest sites at real size
 
 `./lumen run scenarios/machines/peak-real-size.yaml` has three full sites. It ran on one idle machine of 32 cores, three times for each commit in turn. Every promise held, and nobody stalled.

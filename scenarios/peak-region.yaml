@@ -1,11 +1,12 @@
-# One region of peak.yaml, in which one site crashes.
+# One region of peak.yaml, in which one site crashes. It is for true speed, so its caches are over
+# 256 MB: an edge with less, on so thin a link, would get the slow JVM of a small site.
 name: peak-region
 seed: 4401
 duration_s: 35
 byte_scale: 0.05
 routed: true
 bucket_servers: 1
-cache: {memory_mb: 96, disk_mb: 2000000, warm: true}
+cache: {memory_mb: 260, disk_mb: 2000000, warm: true}
 generate:
   viewers: 5000
   sites: 15
