@@ -45,7 +45,7 @@ The same scenario with 10,000 viewers on 24 sites of 10 Gbps, the usual skew, on
 | Kept tiles, for 3% of a link | 30.4 to 31.1 | 6 to 8% | 32.40 | 42.17 |
 | **Kept tiles, for up to 40%** | **33.1 to 34.2** | 3 to 4% | 35.25 | 42.24 |
 
-- **The first guess** was that the origins' price should not apply to kept tiles. Without it sites bought what nobody would send, and the lost region's base share doubled.
+- **The first guess** was that the origins' price should not apply to kept tiles. Without it, and the bound below, sites bought what nobody would send, and the base layer's share after the crash rose from 6 to 18%.
 - A site also takes its supply to be at most the origins' stated links. Without that bound, a fleet of 2,400 viewers gained 0.3 to 0.7 dB in the lost region, lost 0.3 dB of mean, and fetched twice as much. It was left, since the bound is 4.8 Gbps at full size.
 
 **What limits it now is the failover itself.** Two seconds after the crash the base layer's share is under 1% again. A refugee is blurred for about 0.8 s: 0.4 s while its seat lapses, as at a refuge that has its show, and 0.4 s more because the refuge orders tiles only once it may grant them. The player is there half a second earlier.

@@ -8,4 +8,4 @@
 
 **Not tried.** A site could keep that pace for every viewer whom it is handing over. To keep it for all, at all times, [was tried before](second-source-resumes-late.md).
 
-**Test.** `UnnoticedCrashTest`, expected to fail. It plays up to 32 draws of both, since a change of the draws can hide any one.
+**Test.** `UnnoticedCrashTest`, expected to fail. It plays up to 32 draws of both, since a change of the draws can hide any one. That once hid all, though 2 of 260 draws of the first schedule still failed. To find one again: `lumen simulate --schedules scenarios/schedules/3100000358.json --mirrored --draws 260`.

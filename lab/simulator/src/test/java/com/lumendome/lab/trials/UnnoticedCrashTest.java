@@ -14,10 +14,13 @@ class UnnoticedCrashTest {
   /** Few of them fail, and the test ends at the first. */
   private static final int DRAWS = 32;
 
+  /** One that fails at present. About one in a hundred does, and any change of timing moves it. */
+  private static final int FIRST_DRAW = 137;
+
   @Test
   @KnownBug(journal = "unnoticed-crash-resumes-late", failsWith = "resume: broken")
   void theViewerGetsItsNextBaseLayerInTime(@TempDir Path folder) throws IOException {
-    for (int draw = 0; draw < DRAWS; draw++) {
+    for (int draw = FIRST_DRAW; draw < FIRST_DRAW + DRAWS; draw++) {
       for (long seed : List.of(3_100_000_358L, 3_100_001_454L)) {
         Trial trial = SavedTrials.named(seed).mirrored();
         assertThat(trial.objections(SavedTrials.play(trial, draw, folder)))
