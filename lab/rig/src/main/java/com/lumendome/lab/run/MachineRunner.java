@@ -9,7 +9,7 @@ import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
-import com.lumendome.lab.run.meters.Drift;
+import com.lumendome.lab.run.meters.DriftMeter;
 import com.lumendome.lab.run.meters.LinkAudit;
 import com.lumendome.lab.run.meters.MachineUse;
 import com.lumendome.lab.run.meters.SiteUsageMeter;
@@ -258,7 +258,12 @@ final class MachineRunner {
   private MachineFacts playShowing(Rig rig, Meeting meeting)
       throws IOException, InterruptedException {
     Performance showing =
-        new Performance(scenario, rig, listener, machines.startCrowds(host, plan, scenario, rig), new Drift(scenario.durationUs()));
+        new Performance(
+            scenario,
+            rig,
+            listener,
+            machines.startCrowds(host, plan, scenario, rig),
+            new DriftMeter(scenario.durationUs()));
     showing.awaitCrowdsReady();
     meeting.reach("rehearsed");
     showing.retireRehearsalSites();

@@ -9,7 +9,7 @@ import com.lumendome.control.client.ControlClient;
 import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.meters.BackendMeters;
-import com.lumendome.lab.run.meters.Drift;
+import com.lumendome.lab.run.meters.DriftMeter;
 import com.lumendome.lab.run.meters.OriginMeter;
 import com.lumendome.lab.run.meters.SiteUsageMeter;
 import com.lumendome.lab.scenario.Fault;
@@ -54,11 +54,16 @@ final class Performance {
   private final Rig rig;
   private final RunListener listener;
   private final List<CrowdProcess> crowds;
-  private final Drift drift;
+  private final DriftMeter drift;
   private long zeroNs;
 
   /** It measures, and applies the faults of, those nodes that the rig has. */
-  Performance(Scenario scenario, Rig rig, RunListener listener, List<CrowdProcess> crowds, Drift drift) {
+  Performance(
+      Scenario scenario,
+      Rig rig,
+      RunListener listener,
+      List<CrowdProcess> crowds,
+      DriftMeter drift) {
     this.scenario = scenario;
     this.rig = rig;
     this.listener = listener;

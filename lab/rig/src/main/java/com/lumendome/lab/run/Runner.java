@@ -7,7 +7,7 @@ import com.lumendome.lab.crowd.Crowd;
 import com.lumendome.lab.crowd.CrowdFacts;
 import com.lumendome.lab.crowd.CrowdRehearsal;
 import com.lumendome.lab.run.disk.ThrottledDisk;
-import com.lumendome.lab.run.meters.Drift;
+import com.lumendome.lab.run.meters.DriftMeter;
 import com.lumendome.lab.run.meters.LinkAudit;
 import com.lumendome.lab.run.net.PacketPaths;
 import com.lumendome.lab.run.net.RunNetwork;
@@ -54,7 +54,7 @@ public final class Runner {
   private final CoreShares cores;
   private final RunFolder folder;
   private final RunListener listener;
-  private final Drift drift;
+  private final DriftMeter drift;
   private final Children children = new Children();
   private final Alarm alarm = new Alarm();
 
@@ -84,7 +84,7 @@ public final class Runner {
                     ? PacketPaths.VIEWER_WEIGHT
                     : 1);
     this.mode = mode;
-    drift = new Drift(scenario.durationUs());
+    drift = new DriftMeter(scenario.durationUs());
     this.folder = new RunFolder(out);
     this.listener = listener;
     this.cores = CoreShares.onThisMachine(scenario);

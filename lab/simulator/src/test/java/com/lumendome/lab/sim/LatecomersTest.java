@@ -2,10 +2,10 @@ package com.lumendome.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.sim.media.Assets;
-import com.lumendome.lab.policy.LumenPolicy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class DriftTest {
+class DriftMeterTest {
   @Test
   void aLongRunShowsEachTenthsPictureAndMemory() {
     assertThat(play(600).strip().lines().map(line -> line.strip().replaceAll(" +", " ")))
@@ -26,7 +26,7 @@ class DriftTest {
 
   /** The picture loses 1 dB a minute, and a site that is once down gains 1 MB a second. */
   private static String play(int seconds) {
-    Drift drift = new Drift(seconds * 1_000_000L);
+    DriftMeter drift = new DriftMeter(seconds * 1_000_000L);
     for (long second = 1; second <= seconds; second++) {
       if (drift.isDue(second * 1_000_000)) {
         drift.sample(Map.of("s1", Optional.of(second).filter(it -> it != 180)));

@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** How the picture and each node's memory change over a long run, in equal parts of it. */
-public final class Drift {
+public final class DriftMeter {
   private static final int PARTS = 10;
 
   /** A shorter run is all warming up. */
@@ -21,7 +21,7 @@ public final class Drift {
   private final Map<String, List<Optional<Long>>> residentMb = new TreeMap<>();
   private int sampled;
 
-  public Drift(long durationUs) {
+  public DriftMeter(long durationUs) {
     this.durationUs = durationUs;
   }
 
