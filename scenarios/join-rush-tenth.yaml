@@ -11,7 +11,7 @@ generate:
   viewers: 20000
   sites: 6
   site_link_mbps: [25000]
-  shows: 100
+  shows: 10
   show_seconds: 20
   timing: spread
   history: 0

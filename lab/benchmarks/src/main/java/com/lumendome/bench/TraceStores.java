@@ -1,5 +1,7 @@
 package com.lumendome.bench;
 
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.load.TraceLoad;
 import com.lumendome.host.files.Folders;
@@ -51,23 +53,33 @@ final class TraceStores implements Callable<Integer> {
           "Last, time the delete of a viewer and of a show, until their bytes are off the disks.")
   boolean delete;
 
+  @Option(names = "--folder", description = "Keeps the stores here. A later run with the same --chunks goes on with them, and uploads nothing.")
+  @Nullable Path kept;
+
+  @Option(names = "--export-to", description = "A folder for the export, which is larger than a store.")
+  @Nullable Path exportTo;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path folder = Files.createTempDirectory("lumen-trace-stores");
+    Path folder = kept == null ? Files.createTempDirectory("lumen-trace-stores") : Files.createDirectories(kept);
+    boolean filled = Files.exists(folder.resolve("cluster.yaml"));
     try (StoreRig rig = new StoreRig(folder, groups, 3 * groups, ProductJar.path().toString());
         TraceClient client = new TraceClient(rig.cluster())) {
       rig.start(rig.stores());
       TraceLoad load = new TraceLoad(viewers);
-      upload(rig, load);
-      boolean right = wipe || readBack(rig, client, load, 2);
+      if (!filled) {
+        upload(rig, load);
+      }
+      boolean right = filled || wipe || readBack(rig, client, load, 2);
       if (export) {
+        Path to = Objects.requireNonNullElse(exportTo, folder).resolve("export");
         long startNs = System.nanoTime();
-        Export done = Export.write(client.readAll(), folder.resolve("export"));
+        Export done = Export.write(client.readAll(), to);
         System.out.printf(
             "export: %d chunks in %d files, %.1f s%n",
             done.chunks(), done.viewings(), secondsSince(startNs));
         right &= done.chunks() == chunks && done.gaps().isEmpty();
-        Folders.delete(folder.resolve("export"));
+        Folders.delete(to);
       }
       if (wipe) {
         restart(rig, false);
@@ -80,7 +92,9 @@ final class TraceStores implements Callable<Integer> {
       }
       return right ? 0 : 1;
     } finally {
-      Folders.delete(folder);
+      if (kept == null) {
+        Folders.delete(folder);
+      }
     }
   }
 

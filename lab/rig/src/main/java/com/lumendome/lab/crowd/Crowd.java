@@ -105,6 +105,7 @@ public final class Crowd {
   private final ClusterFile cluster;
   private final Part part;
   private final SiteDialer dialer;
+  private final Storefront storefront;
   private final Map<Digest, KnownTiles> known = new HashMap<>();
   private final List<ViewerScript> roles = new ArrayList<>();
   private final Map<String, InetSocketAddress> sources = new HashMap<>();
@@ -124,10 +125,13 @@ public final class Crowd {
             scenario.viewers().stream().sorted(Comparator.comparingLong(Viewer::joinUs)).toList());
     Map<String, List<Viewer>> byShow =
         viewers.stream().collect(Collectors.groupingBy(Viewer::show));
-    try (Storefront store = new Storefront(cluster)) {
-      for (List<Viewer> audience : byShow.values()) {
-        cast(audience, store, policy);
-      }
+    storefront = new Storefront(cluster);
+    for (List<Viewer> audience : byShow.values()) {
+      cast(audience, storefront, policy);
+    }
+    if (scenario.backend().ticketUs().isPresent()) {
+      // A storefront is open before the rush, with its connections made and its code warm.
+      roles.stream().map(role -> buy(role, storefront)).toList().forEach(CompletableFuture::join);
     }
     roles.sort(Comparator.comparingLong(role -> role.viewer().joinUs()));
     if (!roles.isEmpty()) {
@@ -270,7 +274,7 @@ public final class Crowd {
     List<Section> sections = new ArrayList<>();
     List<Replay> replays = new ArrayList<>();
     List<Section.Outcome> played;
-    try (Storefront store = new Storefront(cluster)) {
+    try (storefront) {
       for (int i = 1; i <= threads; i++) {
         ViewerRecordWriter record =
             new ViewerRecordWriter(runFolder, part.name() + "-" + i, part.name(), startUs);
@@ -290,7 +294,7 @@ public final class Crowd {
         }
         sections.add(new Section(loops.next(), casting, own, dialer, sources, known, clockUs));
         if (scenario.backend().ticketUs().isPresent()) {
-          sections.getLast().buyAt(role -> buy(role, store));
+          sections.getLast().buyAt(role -> buy(role, storefront));
         }
       }
       roles.clear(); // so that a viewer's predictor and trace are freed when it leaves

@@ -1,5 +1,6 @@
 package com.lumendome.lab.crowd;
 
+import java.util.concurrent.Semaphore;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.lab.scenario.Scenario;
@@ -48,6 +49,9 @@ final class Storefront implements AutoCloseable {
     T to(String origin) throws IOException;
   }
 
+  /** Like any storefront it has a pool of connections, or each slow order would bring a handshake. */
+  private final Semaphore counters = new Semaphore(16, true);
+
   private final List<Member> origins;
   private final OperatorClient client;
 
@@ -81,10 +85,13 @@ final class Storefront implements AutoCloseable {
   CompletableFuture<String> sellTo(Scenario.Viewer viewer, boolean routed) {
     return CompletableFuture.supplyAsync(
         () -> {
+          counters.acquireUninterruptibly();
           try {
             return ticketsFor(List.of(viewer), null, routed).of(viewer.id());
           } catch (IOException e) {
             throw new UncheckedIOException(e);
+          } finally {
+            counters.release();
           }
         },
         Thread::startVirtualThread);

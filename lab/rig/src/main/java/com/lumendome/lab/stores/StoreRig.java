@@ -1,5 +1,6 @@
 package com.lumendome.lab.stores;
 
+import java.nio.file.Files;
 import com.lumendome.config.Address;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -66,10 +67,28 @@ public final class StoreRig implements AutoCloseable {
   private final List<Node> registrars = new ArrayList<>();
   private final List<Site> sites = new ArrayList<>();
 
-  /** Writes the cluster file and keys, and starts the sites. The stores are not yet started. */
+  /** Writes the cluster file and keys, unless the folder has them, and starts the sites. The stores are not yet started. */
   public StoreRig(Path folder, int groups, int siteCount, String classPath) throws IOException {
     this.classPath = classPath;
     this.folder = folder;
+    if (Files.notExists(clusterFile())) {
+      layOut(groups, siteCount).write(clusterFile());
+    }
+    cluster = ClusterFile.read(clusterFile());
+    KeyMaker.issueMissing(cluster);
+    for (String id : cluster.registrarIds().getFirst()) {
+      registrars.add(new Node(clusterFile(), id, Role.REGISTRAR));
+      RegistrarServer.start(registrars.getLast());
+    }
+    for (SiteSpec spec : cluster.sites()) {
+      Node node = new Node(clusterFile(), spec.id(), Role.EDGE);
+      Site site = new Site(node);
+      sites.add(site);
+      node.loop().start(site, 25_000);
+    }
+  }
+
+  private ClusterFile layOut(int groups, int siteCount) throws IOException {
     int usualPorts = LocalCluster.ports(siteCount);
     int firstPort = LocalCluster.freePorts(usualPorts + 3 * groups);
     ClusterFile usual = LocalCluster.of(Settings.defaults(folder), siteCount, firstPort);
@@ -83,21 +102,9 @@ public final class StoreRig implements AutoCloseable {
                         Address.loopback(firstPort + usualPorts + i)))
             .gather(Gatherers.windowFixed(3))
             .toList();
-    cluster =
+    return
         new ClusterFile(
             usual.settings(), usual.origins(), usual.registrarGroups(), storeGroups, usual.sites());
-    cluster.write(clusterFile());
-    KeyMaker.issueMissing(cluster);
-    for (String id : cluster.registrarIds().getFirst()) {
-      registrars.add(new Node(clusterFile(), id, Role.REGISTRAR));
-      RegistrarServer.start(registrars.getLast());
-    }
-    for (SiteSpec spec : cluster.sites()) {
-      Node node = new Node(clusterFile(), spec.id(), Role.EDGE);
-      Site site = new Site(node);
-      sites.add(site);
-      node.loop().start(site, 25_000);
-    }
   }
 
   public Path clusterFile() {
