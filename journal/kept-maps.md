@@ -32,3 +32,8 @@ In the first run at full size, with 4,500 windows, 120 sites and 40,000 viewers,
 |---|---|---|
 | Kept maps alone | 6,538 | 0.71 |
 | With that answer | 8,000 | 0.09 |
+
+At full size, on eight idle cores, the five rounds of 20 s then gave 665, 14,910, 30,946, 40,000 and 24,701 viewers their maps within a second. A run on ten other cores gave 1,378, 18,549, 35,904, 40,000 and 32,247. With the maps built, a store used 0.2 cores.
+
+- **The first builds are slower than their limit,** at about 27 windows a second and store. A tick that samples is followed by as long a rest.
+- **The last round follows a kill of all three stores.** The maps are on their disks, yet the stores were as busy as in the first round. By the code, sites whose first query is lost turn to the next store for 5 s, and that one builds the window. This was not traced. To send each built map to both peers would end it, and would need a rule for a map that crosses an expiry on its way.

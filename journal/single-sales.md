@@ -18,4 +18,13 @@ Before, a third of the origin's CPU went to signing threads, two thirds of that 
 
 The two were not timed apart. The registrars' column is the first's alone.
 
+With ten cores for the buyers and 192 orders under way, on another machine, five rounds gave these rates. The first is of cold code.
+
+| Shows | Tickets a second | p99, ms | Origin's CPU for each in the last, us |
+|---|---|---|---|
+| 1,000 | 4,903, 8,994, 9,476, 10,094, 10,208 | 188, 51, 47, 42, 46 | 323 |
+| 1 | 5,865, 10,827, 11,540, 11,270, 11,826 | 190, 37, 35, 34, 34 | 263 |
+
+The catalogue costs 14%. Why was not measured; the router remembers which shows it has sent to each site, and that grows with them.
+
 **Not done.** Routing weighs every site within 60 ms, at about 90 us a ticket. An answer leaves in three writes from another thread.

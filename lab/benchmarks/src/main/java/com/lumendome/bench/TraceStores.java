@@ -1,7 +1,5 @@
 package com.lumendome.bench;
 
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import com.lumendome.bench.load.ProductJar;
 import com.lumendome.bench.load.TraceLoad;
 import com.lumendome.host.files.Folders;
@@ -16,10 +14,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
@@ -53,15 +53,23 @@ final class TraceStores implements Callable<Integer> {
           "Last, time the delete of a viewer and of a show, until their bytes are off the disks.")
   boolean delete;
 
-  @Option(names = "--folder", description = "Keeps the stores here. A later run with the same --chunks goes on with them, and uploads nothing.")
+  @Option(
+      names = "--folder",
+      description =
+          "Keeps the stores here. A later run with the same --chunks goes on with them, and uploads nothing.")
   @Nullable Path kept;
 
-  @Option(names = "--export-to", description = "A folder for the export, which is larger than a store.")
+  @Option(
+      names = "--export-to",
+      description = "A folder for the export, which is larger than a store.")
   @Nullable Path exportTo;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path folder = kept == null ? Files.createTempDirectory("lumen-trace-stores") : Files.createDirectories(kept);
+    Path folder =
+        kept == null
+            ? Files.createTempDirectory("lumen-trace-stores")
+            : Files.createDirectories(kept);
     boolean filled = Files.exists(folder.resolve("cluster.yaml"));
     try (StoreRig rig = new StoreRig(folder, groups, 3 * groups, ProductJar.path().toString());
         TraceClient client = new TraceClient(rig.cluster())) {

@@ -1,6 +1,5 @@
 package com.lumendome.lab.crowd;
 
-import java.util.concurrent.Semaphore;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.lab.scenario.Scenario;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,9 @@ final class Storefront implements AutoCloseable {
     T to(String origin) throws IOException;
   }
 
-  /** Like any storefront it has a pool of connections, or each slow order would bring a handshake. */
+  /**
+   * Like any storefront it has a pool of connections, or each slow order would bring a handshake.
+   */
   private final Semaphore counters = new Semaphore(16, true);
 
   private final List<Member> origins;

@@ -1,6 +1,5 @@
 package com.lumendome.lab.stores;
 
-import java.nio.file.Files;
 import com.lumendome.config.Address;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -19,6 +18,7 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +67,10 @@ public final class StoreRig implements AutoCloseable {
   private final List<Node> registrars = new ArrayList<>();
   private final List<Site> sites = new ArrayList<>();
 
-  /** Writes the cluster file and keys, unless the folder has them, and starts the sites. The stores are not yet started. */
+  /**
+   * Writes the cluster file and keys, unless the folder has them, and starts the sites. The stores
+   * are not yet started.
+   */
   public StoreRig(Path folder, int groups, int siteCount, String classPath) throws IOException {
     this.classPath = classPath;
     this.folder = folder;
@@ -102,9 +105,8 @@ public final class StoreRig implements AutoCloseable {
                         Address.loopback(firstPort + usualPorts + i)))
             .gather(Gatherers.windowFixed(3))
             .toList();
-    return
-        new ClusterFile(
-            usual.settings(), usual.origins(), usual.registrarGroups(), storeGroups, usual.sites());
+    return new ClusterFile(
+        usual.settings(), usual.origins(), usual.registrarGroups(), storeGroups, usual.sites());
   }
 
   public Path clusterFile() {
