@@ -15,3 +15,11 @@ hls.js 1.7.5 in Chromium, through nginx with a default cache, played every frame
 **Corrections.** The pictures are copied with new timestamps, and the sound is encoded again from the show's. A flash and a beep stayed within 1 ms of each other, but for the fade at a seam. ffmpeg's AAC takes 12 s for ten minutes, so two hours need over two minutes for that alone; a whole one was not timed.
 
 **Wrong guesses.** The default address first picked an origin by the ticket's hash, and so sometimes a stopped one; it is now the first, and a CDN gives failover. `setts` with `TB` gave right times into `framecrc` and nonsense into the HLS muxer, so the frames are numbered by `DURATION`.
+
+In Chromium the picture lagged its sound, by the delay of its B frames. A flash came this long after its beep, at 30 frames a second, as ffmpeg read it:
+
+| The muxer's option | Edit lists obeyed, ms | Ignored, ms |
+|---|---|---|
+| None | 0 | 45 |
+| `negative_cts_offsets` | 66 | 45 |
+| `use_editlist=0`, chosen | 0 | 0 |

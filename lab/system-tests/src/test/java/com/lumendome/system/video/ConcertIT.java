@@ -189,7 +189,9 @@ class ConcertIT {
 
     assertThat(
             ffmpeg.run(
-                "-xerror -i " + whole + " -map 0:v:2 -vf scale=2:2 -pix_fmt gray -f rawvideo"))
+                "-xerror -i "
+                    + whole
+                    + " -map 0:v:2 -fps_mode passthrough -vf scale=2:2 -pix_fmt gray -f rawvideo"))
         .hasSize(4 * FRAME_RATE * SECONDS);
     ShortBuffer sound =
         ByteBuffer.wrap(

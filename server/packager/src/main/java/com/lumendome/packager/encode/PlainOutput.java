@@ -31,6 +31,8 @@ public record PlainOutput(Path work, int seconds, int frameRate, boolean sound) 
         .options(
             "-f hls -hls_time %d -hls_playlist_type vod -hls_segment_type fmp4",
             PlainAccess.SEGMENT_S)
+        // Browsers ignore edit lists, and would show the picture late by the B frames' delay.
+        .options("-hls_segment_options use_editlist=0")
         .options("-hls_fmp4_init_filename %s/%s", PlainFolder.NAME, PlainLadder.initFile(width))
         .options(
             "-hls_segment_filename %s/%s %d.m3u8",
