@@ -36,4 +36,4 @@ Neither stalled or moved, and each left one record. TLS would add a round trip t
 ## The plain rendition in the page
 
 The fallback uses the browser's own HLS, and not hls.js, which every viewer would have to load, since the player is one script of 420 kB. Browsers that lack WebCodecs are mostly phones, which have it, and desktop Firefox, which lacks HLS, decodes the tiles.
-A film at 2 frames a second showed what 30 would have hidden: in Chromium the picture was two frames behind the sound, since the fragments had the B frames' delay and no edit list. `negative_cts_offsets` cured that. Where it joins a stream in mid-show, as with a range or at a switch, Chromium's position still runs two frames ahead of the picture; only `-bf 0` cured that too, and it is not worth the bytes.
+A film at 2 frames a second showed what 30 would have hidden: in Chromium the picture was two frames behind the sound, since the fragments had the B frames' delay and no edit list. [The rendition now delays both alike](plain-rendition.md). So the element's position runs two frames ahead of picture and sound, and two more where it joins a stream in mid-show, as with a range or at a switch. Only `-bf 0` cured all of that, and it is not worth the bytes.

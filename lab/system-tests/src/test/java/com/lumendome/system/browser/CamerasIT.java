@@ -171,11 +171,11 @@ class CamerasIT {
     browser.driver.executeScript(
         VideoPage.REWIND
             + "play.click(); seek.value = 7.7; seek.dispatchEvent(new Event('change'))");
-    browser.awaitTrue("pictures.at(-1).frame === 15 && time.textContent === '0:07 / 0:10'");
+    browser.awaitTrue("pictures.at(-1).frame >= 13 && time.textContent.startsWith('0:07 ')");
     choose("camera", 1);
     browser.awaitTrue("cuts().length === 1 && history.state.pass !== history.state.ticket");
-    // Chromium places a stream that it joins in mid-show by its decoding times, two frames off.
-    assertThat(browser.number("cuts()[0][1].frame")).isBetween(13., 15.);
+    // The stream's B frames delay it by two frames, and by two more where it is joined in mid-show.
+    assertThat(browser.number("cuts()[0][1].frame")).isBetween(11., 15.);
     assertThat(browser.number("seek.value")).isEqualTo(7.7);
 
     lumen("revoke", "--viewer=fay");
