@@ -38,7 +38,8 @@ final class MapCallers implements Peers {
       return;
     }
     CompletableFuture<List<byte[]>> maps = waiting.get(to);
-    if (maps != null && TraceCodec.decode(message) instanceof MapReply reply) {
+    // A reply with no maps says that they are being built.
+    if (maps != null && TraceCodec.decode(message) instanceof MapReply reply && !reply.maps().isEmpty()) {
       maps.complete(reply.maps());
     }
   }
