@@ -83,7 +83,10 @@ class MonitoringIT {
             "lumen_site_regrant_in_site_ms_p99", "lumen_edge_cuts_total", "lumen_origin_shows")
         .containsAll(
             matches("(lumen_\\w+)", Files.readString(Prometheus.RULES)).stream()
-                .filter(name -> !name.matches("lumen_part_(failing|silent)")) // Those are named by a failure.
+                .filter(
+                    name ->
+                        !name.matches(
+                            "lumen_part_(failing|silent)")) // Those are named by a failure.
                 .toList());
   }
 

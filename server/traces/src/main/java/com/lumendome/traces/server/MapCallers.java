@@ -39,7 +39,9 @@ final class MapCallers implements Peers {
     }
     CompletableFuture<List<byte[]>> maps = waiting.get(to);
     // A reply with no maps says that they are being built.
-    if (maps != null && TraceCodec.decode(message) instanceof MapReply reply && !reply.maps().isEmpty()) {
+    if (maps != null
+        && TraceCodec.decode(message) instanceof MapReply reply
+        && !reply.maps().isEmpty()) {
       maps.complete(reply.maps());
     }
   }
