@@ -177,6 +177,7 @@ class KeysTest {
             Privilege.OPERATOR.digestsFile(),
             Privilege.METRICS.digestsFile(),
             Privilege.TICKETS.digestsFile(),
+            Privilege.REPORTS.digestsFile(),
             Keys.FIRST_REGISTRARS);
     Path file = machine.resolve("cluster.yaml");
     LocalCluster.of(Settings.defaults(machine), 1, 7100).write(file);
