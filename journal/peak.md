@@ -155,6 +155,8 @@ No run missed a deadline, so the peak's missed ones were not reproduced. Its sta
 **The question,** written before any machine was borrowed: with the crowds on machines of their own, and a byte scale that the network carries, does `peak-region` stay within 0.5 dB of its simulation at true speed? If not, does the loss follow the machines' stolen CPU, or their network?
 One machine of 32 cores cannot say. The region needs over 42, and a network that holds up all of a machine's packets at once cannot be had there.
 
+Edges of four cores turned out to be short of CPU, so **the question for a second, last loan** is whether the gap closes when they have eight.
+
 ## The busiest sites at real size
 
 `./lumen run scenarios/machines/peak-real-size.yaml` has three full sites. It ran on one idle machine of 32 cores, three times for each commit in turn. Every promise held, and nobody stalled.
