@@ -148,7 +148,7 @@ the fix, what was tried in vain, and its test.
 | [A fleet's dashboard](dashboard-of-a-fleet.md) | Poll 1,200 sites within a budget |
 | [Proportional purge](proportional-purge.md) | A slot for each viewing, so that a viewer and a day are each one range |
 | [What grows with the fleet](fleet-audit.md) | Claims take turns at the relay, and only a few sites report at once |
-| [The peak](peak.md) | A bucket of 100 long shows, why a slowed fleet lost 10 dB, and the runs on separate machines |
+| [The peak](peak.md) | A bucket of 100 long shows, why a slowed fleet lost 10 dB, and what stolen CPU cost it on separate machines |
 | [An edge's pauses](edge-pauses.md) | Three options for G1, what limits a large site, and a full site in three versions |
 | [An edge's heap](edge-heap.md) | A heap sized from what is alive, and why G1 stays |
 | [Short tick](short-tick.md) | Large sites clear twice as often, in shorter bursts |
@@ -156,7 +156,7 @@ the fix, what was tried in vain, and its test.
 | [Large machines](large-machines.md) | Where an edge's cores go, and why 32 of them do not yet carry 58 Gbps |
 | [A soak](soak.md) | Quality and memory over two hours of one region |
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |
-| [The next target](next-target.md) | Origins limit it first, once a region is lost |
+| [The next target](next-target.md) | Origins limited it first, once a region was lost; with kept tiles, the failover's own second does |
 | [A base layer with GOPs](base-gops.md) | The old quality for two thirds of the bytes, and then a lower one; a GOP is bounded by what a join must wait for |
 | [A cushion of base layer](base-cushion.md) | What is due grows slowly to 9 s; filling it at the start cost too much |
 | [One way to measure](one-way-to-measure.md) | Changes are judged by their rate of failures beside a baseline, on an edge that is wired as the real one is |

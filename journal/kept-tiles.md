@@ -29,7 +29,9 @@ In the first fleet the origins sent each byte once. It stays 3 dB below wide ori
 ## Keepers whose links are full
 
 An auction sells any link out, so a keeper gave lone viewers only 3% of it, and refused the rest. Its askers then went to the origins, whose price rose to its limit and stopped them from buying at all, even from keepers with room.
-A kept tile that a viewer waits for now counts as one that has no other source, and may take up to 40%. [The next target](next-target.md#with-kept-tiles) has the gain. Its cost to a keeper that is truly full was not measured.
+A kept tile that a viewer waits for now counts as one that has no other source, and may take up to 40%. [The next target](next-target.md#with-kept-tiles) has the gain.
+
+Each of those bytes crosses two links. In one simulation, 2,400 viewers filled what was left of twelve sites of 1.4 Gbps after a region's loss. Against a fleet that keeps nothing, the other regions' mean fell by 0.3 to 1.0 dB, the whole mean from 38.02 to 37.70, and `worst5_db` rose from 30.35 to 33.70.
 
 ## Not measured
 

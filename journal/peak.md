@@ -157,6 +157,26 @@ One machine of 32 cores cannot say. The region needs over 42, and a network that
 
 Edges of four cores turned out to be short of CPU, so **the question for a second, last loan** is whether the gap closes when they have eight.
 
+**It does not.** The region had 24 virtual machines: one for each of its 15 sites, five for crowds, and four for the rest. Their processors may differ, and their tunnels took about a core of an edge's machine. Each row is one run, and all five took 50 core-hours. The simulation gives 39.00 dB at a byte scale of 0.05, and 38.21 at 0.02.
+
+| An edge's cores, JVM | Byte scale | `worst5_db` | Missed deadlines | Cores stolen from an edge: median, most | Connect p99, ms | Regrant p99, ms |
+|---|---|---|---|---|---|---|
+| 4, small | 0.05 | 31.62 | 11 | 0.3, 1.0 | 22 | 179 |
+| 4, large | 0.05 | 32.50 | 1 | 0.6, 1.7 | 76 | 201 |
+| 8, large | 0.05 | 35.64 | 29 | 0.9, 4.8 | 101 | 197 |
+| 8, large | 0.02 | 36.38 | 24 | 0.4, 3.7 | 51 | 132 |
+| 8, large, clocks set | 0.05 | 34.31 | 87 | 0.3, 2.9 | 78 to 337 | 551 |
+
+The last three have the [mended window](bugs/outage-narrows-the-fill-window.md). Before the last, the noisiest machine was exchanged, for one that was hardly better, and its crowds ran under the flight recorder. No tile was wrong, no link overbooked, no resume late and no trace lost. **So the whole peak was not played:** it was to follow only if the region came within 0.5 dB.
+
+- **The hosts never gave the cores.** An edge's machine used about 2.5 cores, so the median one lost a tenth to a quarter of the time that it wanted, and the worst up to 70%. On one machine, a tenth from everybody [costs over 3 dB](#why-it-lost-on-separate-machines) with a site cut off, which is about this gap. The two are not told apart from the network here, since the tunnels wait for the same cores. The smaller byte scale halved the gap, to 1.8 dB.
+- **Four cores were too few.** Edges skipped up to half of their ticks. Sites that came back from a cut were then the only cheap ones, got hundreds of guests and could not feed them, which blurred 5 to 10% of the view in the last seconds. The old peak had an excess then too. With eight cores and the mended window it is under 1%; which of the two did that was not separated.
+- **The first four runs' misses were starts of the premiere,** in all examples that were read, 51 to 65 ms late with the base layer in hand. On the second loan the crowds' clocks were 30 to 48 ms ahead of the leading machine's, where an origin keeps the showing's time, and each crowd's viewers lagged by just that. With the clocks set, the median lag was 12 to 15 ms. The checker allows 50 ms, so such a run needs clocks that agree.
+- **The last run's misses were late joins,** as at the peak. Hosts took up to 3.4 cores from a crowd's machine, crowds ran up to 1 s late, and a connect took up to 1.5 s. Once a sleep of 1 ms lasted 452. No collector's pause or stall explains such lateness, which a log of them showed in the run before.
+- **That run also broke `order` four times,** and nothing was shown twice. Each viewer was opened at about 0.7 s of the premiere, and then first played an earlier part of that segment. By the code, it heard in the lobby to begin at 0, and was late. The checker holds it to the place at which it was opened.
+
+**What is left** needs machines whose hosts give them their cores. These cannot say whether the product would keep its picture there.
+
 ## The busiest sites at real size
 
 `./lumen run scenarios/machines/peak-real-size.yaml` has three full sites. It ran on one idle machine of 32 cores, three times for each commit in turn. Every promise held, and nobody stalled.

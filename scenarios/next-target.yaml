@@ -2,7 +2,7 @@
 # and are scattered over 1,000 two-hour shows. The largest site has 20,000 on 100 Gbps. A fifth have
 # links under 10 Mbps, and a quarter lose their region. The origins have 20 Mbps for each site.
 # Each site holds what its own viewers want, every base layer, and the tiles that it keeps for the fleet.
-#   LUMEN_JAVA_OPTS='-Xmx36g -XX:ObjectAlignmentInBytes=16 -XX:+UseParallelGC' \
+#   LUMEN_JAVA_OPTS='-Xmx48g -XX:ObjectAlignmentInBytes=16 -XX:+UseParallelGC' \
 #     lumen simulate scenarios/next-target.yaml --no-check --out out/next-target
 name: next-target
 seed: 4413
