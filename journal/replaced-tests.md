@@ -263,3 +263,13 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | Test | Change | Why |
 |---|---|---|
 | `TickPriorityTest.onAmpleCoresTheyAlwaysGoFirst` | It expects a nice value of -10, not -5 | That is the [new value](late-writers.md). The test is as strict |
+
+## Reports, and tickets that are judged first
+
+| Test | Change | Why |
+|---|---|---|
+| `ViewerPortTest`'s two tests with a ticket whose check hangs | They dial on another thread | The upgrade is now answered after the check. What they assert is unchanged |
+| `OperatorTasksIT.eachCredentialDoesItsOwnJobAndNoOther`, `KeysTest.anExportHoldsJustWhatTheNodeNeeds` | They expect the credential for reports, which may read metrics | It is new. Every other expectation stands |
+| `MonitoringIT` | Prometheus knows nodes by id, and `lumen_part_silent` need not exist before a part fails | That is so for `lumen_part_failing` too |
+
+A second reader found these as strict, and did not see the line in `KeysTest`.

@@ -47,13 +47,13 @@ public record Captions(List<Cue> cues) {
   /** Takes SRT or WebVTT. */
   public static Captions parse(String text) {
     boolean webVtt = text.stripLeading().startsWith("WEBVTT");
-    List<String> lines = text.lines().map(String::strip).toList();
+    List<String> lines = text.lines().toList();
     List<Cue> cues = new ArrayList<>();
     for (int at = 0; at < lines.size(); at++) {
       if (!isTiming(lines.get(at))) {
         continue;
       }
-      Matcher timing = TIMING.matcher(lines.get(at));
+      Matcher timing = TIMING.matcher(lines.get(at).strip());
       if (!timing.matches() || millis(timing, 5) < millis(timing, 1)) {
         throw new BadInputException(
             "line %d: %s"
@@ -77,10 +77,13 @@ public record Captions(List<Cue> cues) {
 
   /** Also one that is mistyped, which must not pass for the words of the caption before it. */
   private static boolean isTiming(String line) {
-    return line.matches("-?[0-9]+:[0-9:.,]+\\h*[-–—]+\\h*>.*");
+    return line.strip().matches("-?[0-9]+:[0-9:.,]+\\h*[-–—]+\\h*>.*");
   }
 
-  /** A blank line ends a cue in WebVTT. In SRT, editors leave some out and put others in. */
+  /**
+   * An empty line ends a cue in WebVTT, and one of spaces does not. In SRT, editors leave some out
+   * and put others in.
+   */
   private static List<String> linesAfter(List<String> lines, int timing, boolean webVtt) {
     int end = timing + 1;
     while (end < lines.size()
@@ -88,8 +91,13 @@ public record Captions(List<Cue> cues) {
         && !(webVtt && lines.get(end).isEmpty())) {
       end++;
     }
-    boolean numbered = !webVtt && end < lines.size() && lines.get(end - 1).matches("[0-9]+");
-    return lines.subList(timing + 1, numbered ? end - 1 : end);
+    boolean nextIsNamed =
+        end < lines.size()
+            && isTiming(lines.get(end))
+            && (webVtt
+                ? end - 2 > timing + 1 && lines.get(end - 2).isBlank()
+                : lines.get(end - 1).strip().matches("[0-9]+"));
+    return lines.subList(timing + 1, nextIsNamed ? end - 1 : end);
   }
 
   private static String words(List<String> lines, boolean escaped) {

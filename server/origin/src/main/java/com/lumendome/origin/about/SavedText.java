@@ -88,7 +88,11 @@ public final class SavedText {
   }
 
   private static Charset codePageOf(String tag) {
-    String language = Locale.forLanguageTag(tag).getLanguage();
+    Locale locale = Locale.forLanguageTag(tag);
+    String language = locale.getLanguage();
+    if (locale.getScript().equals("Cyrl") || tag.startsWith("sr-Latn")) {
+      return Charset.forName(locale.getScript().equals("Cyrl") ? "windows-1251" : "windows-1250");
+    }
     String otherwise =
         !language.equals("zh") ? "windows-1252" : tag.matches(".*-(Hant|TW|HK).*") ? "Big5" : "GBK";
     return Charset.forName(

@@ -37,6 +37,8 @@ class CaptionsTest {
     "windows-1252, false, fr, “Café”, 1",
     "windows-1251, false, ru, Песня, 1",
     "windows-1250, false, pl, Łódź, 1",
+    "windows-1250, false, sr-Latn, Čačak, 1",
+    "windows-1251, false, sr, Чачак, 1",
     "windows-31j, false, ja, 歌, 1"
   })
   void aFileIsReadAsItWasSaved(
@@ -54,6 +56,16 @@ class CaptionsTest {
             new Captions.Cue(1_500, 3_000, words + " <3 & co"),
             new Captions.Cue(4_000, 5_250, "1979"));
     assertThat(notes).hasSize(guesses);
+  }
+
+  @Test
+  void aLineOfSpacesEndsNoCueAndJoinsNoName() {
+    String file =
+        "WEBVTT\n\n00:01.000 --> 00:02.000\n \none\n\n00:02.000 --> 00:03.000\ntwo\n \nverse\n00:03.000 --> 00:04.000\nthree\n \nfour\n";
+
+    assertThat(Captions.parse(file).cues())
+        .extracting("text")
+        .containsExactly("one", "two", "three\nfour");
   }
 
   @Test
