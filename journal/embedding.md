@@ -23,3 +23,7 @@ A model that tried the product as a seller could not put the player into a page 
 - **The gyroscope.** The yaw of the phone's back is undefined when it lies flat, so the page takes the twist about the vertical between two readings. Using differences also starts the show at the stage, where an absolute pitch would show the floor to anybody who holds a phone as usual.
 - **Pinch.** Fingers report one at a time, so two that move together seem to spread and close again. Summing steps would turn the view by a zoom that never was, so all is reckoned from where the fingers came down. Each new lens costs the player's predictor about 0.1 s of tables, so it hears of a zoom in steps of 1.5, after the pinch.
 - **The headset's panel** is a plane 1.5 m away, not at infinity as the sign was, since in a 3D film a near singer would seem to pass through it. A trigger off the panel still pauses, which opens it, so hands without a grip button reach it too.
+
+## A stall that came out too short
+
+In a whole run of the tests, a page whose search for a home went unanswered reported 1,472 ms of stall, where the search alone leaves 1,500. Time for which the page itself is held up is added to the first picture's deadline, but the search's 2.5 s ran on meanwhile. So a hold-up was excused though it had delayed nothing. The search is now postponed by as much, which also keeps a page that was frozen from giving up with the answers unread.

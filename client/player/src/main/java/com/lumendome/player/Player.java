@@ -190,8 +190,14 @@ public final class Player {
     clock.pause();
   }
 
-  /** Makes the first picture due so much later, or sooner. A showing's start stays. */
+  /**
+   * Makes the first picture due so much later, or sooner. A showing's start stays. The search for a
+   * home gets as much longer, or its wait would count against the sites and be excused too.
+   */
   public void shiftStart(long byUs, long nowUs) {
+    if (homeSearch != null && byUs > 0) {
+      homeSearch.postpone(byUs);
+    }
     if (!showing.leads(nowUs)) {
       clock.shiftStart(byUs, nowUs);
     }

@@ -65,6 +65,11 @@ public final class HomeSearch {
     return !dials.isEmpty();
   }
 
+  /** The player was held up for so long, and could have read no answer. */
+  public void postpone(long byUs) {
+    giveUpAtUs += giveUpAtUs == Long.MAX_VALUE ? 0 : byUs;
+  }
+
   /** Null if no site has given any. */
   public @Nullable Directions directions() {
     return best;
