@@ -67,7 +67,16 @@ class WebStartTest implements Dialer.Connection {
   private Player player(Set<Ability> abilities) {
     return new Player(
         new PlayerConfig(
-            "ticket", Digest.ZERO, List.of("wss://home"), List.of(), 5, true, false, DecoderLimits.DEFAULT, null, abilities),
+            "ticket",
+            Digest.ZERO,
+            List.of("wss://home"),
+            List.of(),
+            5,
+            true,
+            false,
+            DecoderLimits.DEFAULT,
+            null,
+            abilities),
         new FrugalPredictor(),
         (address, ticket, hello) -> {
           homeDialedAtUs = hello.can(Ability.ROUTE) ? homeDialedAtUs : nowUs;

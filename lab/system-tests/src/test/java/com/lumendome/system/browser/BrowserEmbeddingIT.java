@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.config.ClusterFile;
+import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.Launched;
 import com.lumendome.system.cluster.LiveCluster;
 import com.lumendome.system.video.CellFilm;
@@ -178,6 +179,32 @@ class BrowserEmbeddingIT {
   }
 
   @Test
+  void aHostFollowsCamerasSongsAndCaptions() throws Exception {
+    Files.writeString(folder.resolve("songs"), "0:00 Intro\n0:04 Oslo");
+    Files.writeString(folder.resolve("srt"), "1\n00:00:04,000 --> 00:00:06,000\nHei\n");
+    lumen("publish", "drums", "--from=film");
+    lumen(
+        "about",
+        "film",
+        "--songs=" + folder.resolve("songs"),
+        "--captions=no=" + folder.resolve("srt"));
+    run(
+        """
+        window.player = await watch('eve', { ticket: '%s', paused: true, captions: 'no', camera: 1 });
+        window.heard = [];
+        const reads = { noteschange: () => player.cameras, songchange: () => player.song.title, captionchange: () => player.caption, camerachange: () => player.camera };
+        for (const [name, read] of Object.entries(reads)) player.addEventListener(name, () => heard.push(String(read())));
+        """
+            .formatted(lumen("ticket", "film", "eve", "--camera=drums")));
+    browser.awaitTrue("heard.includes('film,drums') && heard.includes('Intro')");
+    assertThat(run("return [player.camera, player.languages]"))
+        .isEqualTo(List.of(1L, List.of("no")));
+
+    run("player.seek(player.songs[1].fromMs); player.switchCamera(0)");
+    browser.await(() -> assertThat(browser.strings("return heard")).contains("Oslo", "Hei", "0"));
+  }
+
+  @Test
   void aHostsMistakeIsNamedAndABadTicketIsAnEvent() {
     String script =
         """
@@ -198,6 +225,10 @@ class BrowserEmbeddingIT {
                 "The Lumen player has no word 'plai'.",
                 "bad-ticket",
                 1L));
+  }
+
+  private static String lumen(String command, String... arguments) {
+    return InProcess.lumen(folder.resolve("cluster.yaml"), 0, command, arguments);
   }
 
   private static @Nullable Object run(String script) {

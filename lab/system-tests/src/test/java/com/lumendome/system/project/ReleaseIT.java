@@ -84,6 +84,22 @@ class ReleaseIT {
   }
 
   @Test
+  void holdsThePageAndThePlayerForAnyWebServer() throws Exception {
+    Path web = unpack().resolve("web");
+    assertThat(web.toFile().list())
+        .containsOnly(
+            "index.html",
+            "bundle.js",
+            "viewer.css",
+            "icon.svg",
+            "lumen.js",
+            "lumen.d.ts",
+            "words.json");
+    assertThat(web.resolve("index.html")).content().contains("src=\"bundle.js\"");
+    assertThat(web.resolve("lumen.js")).content().contains(" as mount}");
+  }
+
+  @Test
   void holdsOthersNoticesAndNoCopyleftCode() throws Exception {
     Path release = unpack();
     assertThat(release.resolve("notices/THIRD-PARTY.txt"))
