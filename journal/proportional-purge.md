@@ -50,3 +50,9 @@ A purge has a floor of a few tables for each level of the engine. No store over 
 `PurgeFaultsTest` cuts the power at each write of random stories, on new and old disks, over a model that keeps every byte until a rewrite covers it. `PurgeTest` looks for the bytes in the real engine's files, and opens a folder of 0.5.0.
 
 Two checks were made once, before that last change. A folder of 0.5.0 went through uploads, two deletes and an expiry, and was copied after each of the engine's 1,105 writes, syncs, renames and removals, both whole and without its unsynced bytes. All 2,210 copies held every confirmed chunk, and none held a deleted one after its next purge. Folder entries were taken as synced. And three real stores were upgraded one at a time amid uploads and deletes, a store of 0.5.0 copied from new ones, and a backup of 0.5.0 was restored.
+
+## Towards 20 GB
+
+With 2,000,000 chunks of 40,000 viewers, a store has 2.4 GB. It refilled in 58 s, exported in 33 s, erased a viewer in 4.9 s, and one show of ten in 38 s. A store of 20 GB takes twelve minutes just to fill, and was not timed; `bench trace-stores --folder` now keeps one between runs.
+
+By reading, there is one cliff ahead. A refill reads chunks in the order of their upload, which goes round all viewings of a showing. The engine keeps 1,024 tables of 32 MB open, so past 32 GB of one showing most reads would open a table.

@@ -28,3 +28,19 @@ With ten cores for the buyers and 192 orders under way, on another machine, five
 The catalogue costs 14%. Why was not measured; the router remembers which shows it has sent to each site, and that grows with them.
 
 **Not done.** Routing weighs every site within 60 ms, at about 90 us a ticket. An answer leaves in three writes from another thread.
+
+## The whole rush
+
+Scenarios had every ticket beforehand. With `ticket_us`, a viewer buys its own as it joins, within its 2 s. The simulator queues orders at two origins for 100 us each, as measured above, and adds three round trips. A real crowd orders through a pool of 16 connections.
+
+| Run | Joins a second | Ready, p50 and p99, ms | Missed |
+|---|---|---|---|
+| `join-rush.yaml`, simulated: 200,000 viewers | 17,000 | 341, 700 | No stall. The promises were not checked |
+| Real, 1,000 viewers, on busy cores, with a cold storefront | 85 | 2,337, 2,966 | 1,016 deadlines |
+| The same with a warm pool | 85 | 416, 1,466 | None |
+| Real, 3,500 viewers at two sites, on ten idle cores | 300 | 1,264, 2,514 | 600 of 6,749 deadlines |
+| `join-rush-tenth.yaml`, real: 20,000 viewers at six sites, on 32 idle cores | 1,700 | 2,389, 3,006 | 10,778 viewers had no picture when they left after 3 s |
+
+**The real goal is missed.** In the last run the crowds ran up to 1.5 s late, and the edges used only 12 cores, so the rig is at least part of it. Each viewer makes two handshakes, one to be routed and one to play, and the crowd pays its side of both. Sales, handshakes and the crowd's own work were not timed apart; that comes first. A ticket's own list of sites would save the first handshake.
+
+In the simulated run only 65% of the trace chunks were saved when it ended, after 14.5 s. Why was not looked into.
