@@ -34,11 +34,14 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
       Copy published, ShowStorage storage, ShowMaker today) throws IOException {
     List<EarlierEncoding> found = new ArrayList<>();
     for (StoredCopy copy : StoredCopy.ofFilm(storage, today.film().orElseThrow())) {
+      if (copy.folder().startsWith(published.id())) {
+        continue; // Each earlier recipe probes the film, and reads all of it.
+      }
       boolean ofThisTitle = copy.title().equals(published.title()) && copy.date().isPresent();
       for (ShowMaker earlier : today.earlierReleases()) {
         ofThisTitle |= copy.hasRecipe(earlier.recipe());
       }
-      if (ofThisTitle && !copy.folder().startsWith(published.id())) {
+      if (ofThisTitle) {
         found.add(new EarlierEncoding(entryOf(copy, published), copy));
       }
     }
