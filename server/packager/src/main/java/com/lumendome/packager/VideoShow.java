@@ -104,7 +104,7 @@ public final class VideoShow implements ShowMaker {
       throws IOException {
     this(
         title,
-        file,
+        SourceVideo.probe(file, layout),
         length,
         codec,
         layout,
@@ -115,20 +115,20 @@ public final class VideoShow implements ShowMaker {
 
   private VideoShow(
       String title,
-      Path file,
+      SourceVideo video,
       OptionalInt length,
       VideoCodec codec,
       FilmLayout layout,
       FilmRates rates,
       int encoding,
-      Consumer<String> warnings)
-      throws IOException {
+      Consumer<String> warnings) {
+    Path file = video.file();
     this.codec = codec;
     this.layout = layout;
     this.length = length;
     this.title = title;
     this.warnings = warnings;
-    video = SourceVideo.probe(file, layout);
+    this.video = video;
     this.encoding = encoding;
     Edition edition =
         switch (encoding) {
@@ -214,7 +214,8 @@ public final class VideoShow implements ShowMaker {
 
   private VideoShow as(int earlierEncoding, FilmLayout told) throws IOException {
     FilmRates rates = earlierEncoding < B_FRAMES_ENCODING ? FilmRates.EARLIER : ladder.rates();
-    return new VideoShow(title, video.file(), length, codec, told, rates, earlierEncoding, _ -> {});
+    SourceVideo read = told.equals(layout) ? video : SourceVideo.probe(video.file(), told);
+    return new VideoShow(title, read, length, codec, told, rates, earlierEncoding, _ -> {});
   }
 
   @Override
