@@ -132,6 +132,18 @@ The rival chooses its width, and takes 4,800 or 6,720 pixels of an 8K film. Our 
 
 The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosing for each tile adds at most 3%. The last column would keep one size for the decoders, and loses most of the gain. So there is little in it at 4K, and about a tenth of the sharp bytes at 8K. That needs a player whose decoders change size with what it buys.
 
+## Together, on the tuning films
+
+`worst5_db` on half the link, from shows that `publish` made, with the first choice of levels and 160 kbps of base layer.
+
+| Film | Heads | Decoders | Before | After | Worst 1% of frames, before | After |
+|---|---|---|---|---|---|---|
+| Church | recorded | 960 frames a second | 36.42 | 36.49 | 34.49 | 34.56 |
+| Busker | concert | 960 frames a second | 37.90 | 38.03 | 35.17 | 34.75 |
+| Busker | recorded | Any | 37.81 | 38.15 | 36.38 | 36.32 |
+| Drive | concert | 960 frames a second | 36.74 | 36.91 | 34.04 | 33.22 |
+| Drive | recorded | Any | 36.31 | 37.09 | 34.62 | 34.77 |
+
 ## Left
 
 | | Link saved | Work |

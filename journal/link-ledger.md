@@ -2,7 +2,7 @@
 
 **The problem.** B frames, a small base layer, credit by difficulty and the new ladder were expected to match an untiled stream on 0.6 of its link, and the goal is 0.5. [The manual](../docs/results/quality.md#against-an-untiled-stream) has what they reached. This entry asks where the rest could come from.
 
-**The decision.** Nothing here was built. Anchors were to be kept if they save a tenth of the link on the median film, and they save about 2%. They are still first in the [ranking](#what-to-do-next), for their gain on still scenes.
+**The decision.** Nothing here was built. Anchors were to be kept if they save a tenth of the link on the median film, and they save about 2%. They are still first in the [ranking](#what-to-do-next), for their gain on still scenes. [A later entry](half-the-link.md) took its second item.
 
 ## Method
 
