@@ -109,7 +109,8 @@ final class Clearing implements Market {
     budget.spendOnPeers(peers.takeBeforeSale(budget.left()));
     continueTiles(gather(shard -> shard.midTile));
     sell();
-    if (bytesLeft() > 0) {
+    // What waits for its tiles leaves room in a tick, but no CPU to fetch more.
+    if (bytesLeft() > 0 && !capacity.fetchesAreShort()) {
       inSlices(Portions.of(sellableBytes(), emptiness()), sale -> sale.readAhead(Long.MAX_VALUE));
     }
     budget.spendOnPeers(peers.takeUnsold(bytesLeft()));
@@ -161,7 +162,9 @@ final class Clearing implements Market {
       sale.readAheadBytes = readAhead[index];
       parts[index++] += sale.readAheadBytes;
     }
-    inSlices(parts, SliceSale::run);
+    // With nothing to sell, the auction would still order tiles for the next ticks.
+    boolean orders = sellableBytes() > 0 || !capacity.fetchesAreShort();
+    inSlices(parts, orders ? SliceSale::run : _ -> {});
     long readAheadBytes = 0;
     index = 0;
     for (SliceSale sale : sales.values()) {

@@ -470,7 +470,9 @@ public final class Site implements PeerMachine {
 
   /** Says, before a tick, how long the oldest burst that is not yet written has waited for CPU. */
   public void writesBehind(long waitedUs) {
-    cpu.writesBehind(Math.max(waitedUs, ports.library().fetchesLateUs()));
+    cpu.writesBehind(waitedUs);
+    cpu.fetchesBehind(
+        ports.library().fetchesLateUs(), capacity.shareOf(clearing.baseBytesPerSecond()));
   }
 
   /** Says how many of the machine's cores the site's thread, its shards and its writers use. */
@@ -597,7 +599,7 @@ public final class Site implements PeerMachine {
     claims.tick(nowUs);
     relay.tick(nowUs);
     if (watch.tick(nowUs)) {
-      long lateUs = Math.max(cpu.writesLateUs(), watch.heldUpUs());
+      long lateUs = Math.max(cpu.lateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
       detour.callTheMissing(watch);
       watch.report(condition.report(offer(), draining, cutOff, lateUs, nowUs), nowUs);

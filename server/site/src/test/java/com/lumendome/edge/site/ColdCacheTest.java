@@ -47,4 +47,19 @@ class ColdCacheTest {
 
     assertThat(rig.site.shortOfCpu()).isTrue();
   }
+
+  @Test
+  void howeverLateItsFetchesItStillSellsSharpTiles() {
+    rig.join(20);
+    rig.run(2_000);
+
+    rig.fetchesLateUs = 150_000;
+    for (int step = 0; step < 50; step++) {
+      rig.site.writesBehind(0);
+      rig.run(100);
+      assertThat(rig.site.hasCpuOnlyForBase()).isFalse();
+    }
+
+    assertThat(rig.site.shortOfCpu()).isTrue();
+  }
 }

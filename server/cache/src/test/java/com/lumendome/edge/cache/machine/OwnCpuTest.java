@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.site.session.TileSource.Show;
+import com.lumendome.media.Grid;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,15 @@ class OwnCpuTest {
     show.playing(50);
     rig.pass(100);
     assertThat(rig.fromOrigins().contains(new Wanted.Head(ID, 51))).isEqualTo(!late);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBusySiteThatIsLateGuessesNotEvenForTheSegmentOnScreen(boolean late) {
+    rig.lateUs = late ? 30_000 : 5_000;
+    fetchFast();
+
+    assertThat(rig.open().expectLeadUs() < -Grid.SEGMENT_US).isEqualTo(late);
   }
 
   /** About 200 MB a second. */

@@ -81,6 +81,15 @@ public final class Capacity {
     return Math.min(networkShare, Math.min(cpu.share(), sourcesShare));
   }
 
+  public double shareOf(double bytesPerSecond) {
+    return bytesPerSecond / linkBytesPerSecond;
+  }
+
+  /** See {@link CpuGovernor#fetchesAreShort}. */
+  public boolean fetchesAreShort() {
+    return cpu.fetchesAreShort();
+  }
+
   public double awakeShare() {
     return cpu.awakeShare();
   }

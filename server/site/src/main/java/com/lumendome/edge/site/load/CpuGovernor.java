@@ -3,9 +3,9 @@ package com.lumendome.edge.site.load;
 import com.lumendome.edge.site.link.TickLength;
 
 /**
- * Decides what a site's CPU can carry, from how late its work is: the writers' queue, the time that
- * its own ticks have lost, and the wait of callers whose handshakes the site leaves no core for.
- * Nothing that a viewer says counts.
+ * Decides what a site's CPU can carry, from how late its work is: the writers' and the fetches'
+ * queues, the time that its own ticks have lost, and the wait of callers whose handshakes the site
+ * leaves no core for. Nothing that a viewer says counts.
  *
  * <p>It answers in two stages. Each tick sells the recent share of the link, less while work is
  * late and more while it is not, so the share settles where the threads are just kept busy. Work
@@ -75,6 +75,7 @@ public final class CpuGovernor {
   private static final long TIGHT_US = 2_000_000;
 
   private final TickLength tick;
+  private final FetchShare fetches = new FetchShare();
 
   /** The share of the time that ticks have covered. */
   private double awakeShare = 1;
@@ -116,6 +117,11 @@ public final class CpuGovernor {
     writesLateUs = waitedUs;
   }
 
+  /** Takes the same of fetched tiles, and the share of the link that base layers need. */
+  public void fetchesBehind(long waitedUs, double baseShare) {
+    fetches.fetchesBehind(waitedUs, baseShare);
+  }
+
   /** Takes how many of the machine's cores the site's thread, its shards and its writers use. */
   public void coresInUse(double serving, int cores) {
     crowdsOutCallers = cores - serving < 1 + CALLERS_CORE_SHARE * cores;
@@ -150,19 +156,22 @@ public final class CpuGovernor {
     long callersLateUs = rush && crowdsOutCallers ? callerWaitUs - USUAL_CALLER_WAIT_US : 0;
     limitSales(Math.max(writesLateUs, callersLateUs), sentShare);
     recentLateUs +=
-        (Math.min(writesLateUs, 2 * TIGHT_LATE_US) - recentLateUs) * tick.us() / TIGHT_MEMORY_US;
+        (Math.min(lateUs(), 2 * TIGHT_LATE_US) - recentLateUs) * tick.us() / TIGHT_MEMORY_US;
     tightForUs = recentLateUs > TIGHT_LATE_US ? TIGHT_US : tightForUs - sinceUs;
 
+    fetches.tick(tick.us(), sentShare);
+    tickShare = Math.min(tickShare, fetches.share());
+    shortTicks += tickShare < 1 ? 1 : 0;
     fullUs = failover ? FULL_IN_FAILOVER_US : FULL_US;
     // The site's own thread can be the one that is short, and the writers then have little to do.
-    long viewersLateUs = writesLateUs + Math.max(0, sinceUs - tick.us());
+    long viewersLateUs = lateUs() + Math.max(0, sinceUs - tick.us());
     double weight = Math.min(MOST_FULL_WEIGHT, sinceUs / FULL_MEMORY_US);
     usualLateUs += (Math.min(viewersLateUs, 2 * fullUs) - usualLateUs) * weight;
   }
 
   /** The share of the link that the CPU carries at present, from 0 to 1. */
   public double share() {
-    return Math.min(writableShare, awakeShare());
+    return Math.min(Math.min(writableShare, fetches.share()), awakeShare());
   }
 
   public double awakeShare() {
@@ -184,8 +193,14 @@ public final class CpuGovernor {
     return shortTicks;
   }
 
-  public long writesLateUs() {
-    return writesLateUs;
+  /** How long viewers' bytes wait for CPU, on their way in or out. */
+  public long lateUs() {
+    return Math.max(writesLateUs, fetches.lateUs());
+  }
+
+  /** Whether a base layer that is fetched early would cost viewers sharp tiles. */
+  public boolean fetchesAreShort() {
+    return fetches.share() < 1;
   }
 
   /** Whether one more viewer would put at risk those that the site has. */
@@ -200,7 +215,7 @@ public final class CpuGovernor {
    * @param mayRedirect the site is short of CPU, and a neighbor would take a newcomer
    */
   public PortRule portRule(boolean mayRedirect) {
-    boolean behind = writesLateUs >= fullUs || full();
+    boolean behind = lateUs() >= fullUs || full();
     return new PortRule(behind, mayRedirect && (behind || rush));
   }
 
@@ -215,6 +230,5 @@ public final class CpuGovernor {
       writableShare = Math.min(1, writableShare + (share - writableShare) / memoryTicks);
     }
     tickShare = Math.min(1, share);
-    shortTicks += share < 1 ? 1 : 0;
   }
 }

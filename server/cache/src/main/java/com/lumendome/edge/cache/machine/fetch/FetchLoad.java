@@ -18,6 +18,9 @@ public final class FetchLoad {
   /** The mean wait is 2 to 5 ms with cores to spare, and 15 to 30 ms without. */
   private static final long SHORT_US = 8_000;
 
+  /** Twice the wait that the site's sales aim for. */
+  private static final long MOST_WAIT_MS = 80;
+
   /** Of the time that queued tiles will take. The auction orders a few ticks ahead on purpose. */
   private static final double QUEUE_WEIGHT = 0.2;
 
@@ -71,6 +74,19 @@ public final class FetchLoad {
   /** Any thread may ask. */
   public boolean isShortOfCpu() {
     return shortOfCpu;
+  }
+
+  /**
+   * Whether one more fetch would be taken in soon. Any more should wait in the site's own queue,
+   * where a base layer can pass them, and not in sockets.
+   */
+  boolean hasRoom(long flyingBytes, long fetchMs) {
+    return !shortOfCpu || flyingBytes < bytesPerSecond * (double) (fetchMs + MOST_WAIT_MS) / 1e3;
+  }
+
+  /** How many bytes of sharp tiles may queue. Any more would come after their lots have lapsed. */
+  double mostQueuedBytes() {
+    return shortOfCpu ? bytesPerSecond * MOST_WAIT_MS / 1e3 : Double.POSITIVE_INFINITY;
   }
 
   /** Whether an answer that was asked for then may have waited here. */

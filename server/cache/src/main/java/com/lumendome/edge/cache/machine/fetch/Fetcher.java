@@ -190,7 +190,8 @@ public final class Fetcher {
     forSources.withdrawSharp(this::isPastItsUse).forEach(fetch -> drop(fetch, "it would be late"));
     List.copyOf(running.values()).forEach(SourceRace::tick);
     startQueued();
-    queueRoomBytes.set((long) mostQueuedBytes - forSources.pressingBytes());
+    queueRoomBytes.set(
+        (long) Math.min(mostQueuedBytes, load.mostQueuedBytes()) - forSources.pressingBytes());
   }
 
   /** Whether a fetch that no viewer waits for would cost viewers levels. */
@@ -261,6 +262,10 @@ public final class Fetcher {
   }
 
   private boolean hasRoomFor(Fetch<?> fetch) {
+    long allBytes = remotes.flyingBytes(false) + remotes.flyingBytes(true);
+    if (!fetch.isUrgent(time.nowMs()) && !load.hasRoom(allBytes, remotes.fetchMs())) {
+      return false;
+    }
     double needed =
         REQUESTS_A_VIEWER_SECOND
             * (double) viewers

@@ -176,15 +176,16 @@ public final class CachedShow extends ResidentShow implements TileSource.Show {
 
   /**
    * A quick source brings a tile that is ordered just before its turn, so only the segment on
-   * screen is worth a guess. Earlier guesses go wrong often enough to crowd the memory, and at a
-   * site that is short of CPU they would make every fetch later.
+   * screen is worth a guess. Earlier guesses go wrong often enough to crowd the memory. A site that
+   * is short of CPU makes none, since it may not sell what it has guessed.
    */
   @Override
   public long expectLeadUs() {
+    if (fetcher.load.isShortOfCpu()) {
+      return Long.MIN_VALUE;
+    }
     boolean quick = !isHurried(0) && remotes.fetchMs() <= LEAST_LEAD_MS;
-    return (quick && !fetcher.isCrowded()) || fetcher.load.isShortOfCpu()
-        ? 0
-        : decisionLeadUs() + EXPECTED_EARLIER_US;
+    return quick && !fetcher.isCrowded() ? 0 : decisionLeadUs() + EXPECTED_EARLIER_US;
   }
 
   @Override
