@@ -83,7 +83,7 @@ the fix, what was tried in vain, and its test.
 | [Noisy hosts](noisy-hosts.md) | A paused edge loses only sharp tiles, about as many as its idle link; a starved crowd makes the stalls |
 | [Fleet at real size](fleet-at-real-size.md) | One command on each machine, with each crowd beside its site; and what 120 sites broke |
 | [Layout](layout.md) | Four folders, a server jar without the lab, and the node in nine layers |
-| [An origin's cost for a tile](origin-bundles.md) | A bundle is one task until it is slow, and one request to a bucket covers a pack's rows |
+| [An origin's cost for a tile](origin-bundles.md) | A bundle is one task until it is slow, one request to a bucket covers a pack's rows, and packs that many sites want are kept |
 | [Fleet](fleet.md) | Slowed clocks on one machine, and five runs on separate ones |
 | [Viewers' experience](viewers-experience.md) | The player scores its own view, every report is whole, and sites learn of deletes from the trace stores |
 | [Dashboard](dashboard.md) | The server asks the nodes, and the link holds a derived key |
@@ -138,6 +138,7 @@ the fix, what was tried in vain, and its test.
 | [The front door](front-door.md) | Gossip, the weights of a choice, and the page's files |
 | [Showings](showings.md) | A showing's clock, and how players keep to it |
 | [Narrow origins on sockets](narrow-origins-on-sockets.md) | Why real TCP stalled where the simulator did not, and the backlog of base layers |
+| [A cold site's sales](cold-sales.md) | Late fetches lower a slow share of the link, and empty no tick |
 | [The cold path](cold-path.md) | Hash where the bytes arrive, and tell a lack of CPU from a slow source |
 | [From origins](from-origins.md) | Order tiles at the link's rate, bundle fetches, and G1 in place of Shenandoah |
 | [The first flight](first-flight.md) | What shortens a start amid dropouts |

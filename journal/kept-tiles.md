@@ -33,6 +33,8 @@ A kept tile that a viewer waits for now counts as one that has no other source, 
 
 Each of those bytes crosses two links. In one simulation, 2,400 viewers filled what was left of twelve sites of 1.4 Gbps after a region's loss. Against a fleet that keeps nothing, the other regions' mean fell by 0.3 to 1.0 dB, the whole mean from 38.02 to 37.70, and `worst5_db` rose from 30.35 to 33.70.
 
+`KeptTilesTest` fails if nothing is placed. **It still passes if lone viewers' fetches do not ask the keepers first,** with the same figures, and the reason was not traced. Only `OwnersTest` checks that route.
+
 ## Not measured
 
 - Real processes, and a disk that viewers have filled.

@@ -29,10 +29,45 @@ A timer that waits for *no progress* was dropped on paper. Reads of 0.9 ms would
 
 **A wrong guess.** The first version wrote with `writeAndFlush` from whichever thread got there. The timer runs on the socket's own thread, where Netty writes at once, so the end of a large answer could overtake its start. A second reader found that by reading. Writes are now always queued.
 
+## Large writes, and no thread for a bundle
+
+In a cold site's run the origins sent 1.3 to 2.6 Gbps a core. A bundle had four lines on average, since the site gathered for 1 ms. It also cost seven wake-ups, and one of large tiles went apart after 3 ms though it was making good progress.
+
+- A bundle is routed on the socket's thread, and nobody waits for its end.
+- It goes apart only after 3 ms in which it has not filled a write of 256 kB. That also catches the reads of 0.9 ms above.
+- TLS seals 384 kB into one buffer, for one `send`. **Alone that gained nothing:** Netty's adaptive allocator took and zeroed new memory for each such buffer. These connections now use the pooled one.
+- Paths and ids are parsed without streams.
+
+`--only bundled --at-once 8 --seconds 10` ran in turn on five cores of a busy host. The old side already had the new rule for going apart.
+
+| Gbps a core | First | Second | Third |
+|---|---|---|---|
+| Before | 2.13 | 2.43 | 2.40 |
+| After | 3.30 | 3.08 | 3.19 |
+
+On a calmer host two pairs gave 2.60 and 2.76 before, and 3.52 and 3.81 after. **The goal of 5 is missed.** The read, the cipher and the send alone allow about 7.5 on those cores. With a cold site's larger fetches, and the run's log of each, the origins went from 2.7 to 3.5 Gbps a core.
+
+## In front of a bucket
+
+With `bucket_private: true`, the cold site's fetches all go through the origins to MinIO. They become about 10,000 ranged reads a second.
+
+**The SDK's client took three quarters of a read's CPU:** 700 µs in all, with a cold compiler, of which its HTTP client and its signer were 170. `SignedGets` makes the first try with those two alone, and leaves every failure to the whole client. Bodies were also read in the JDK's steps of 2 and 8 kB.
+
+**Whole packs do not help this site.** A lone viewer takes an eighth of the packs that it touches, so they would need some 50 Gbps from the bucket. They help where many sites want the same segment. So `KeptPacks` reads a pack whole at its twelfth request within 10 s.
+
+| Question | Chosen | Why not the other |
+|---|---|---|
+| Where | 512 MB of memory | A disk needs a quota, and an unpublishing must empty it. No origin's disk holds a long tail, and sites place popular shows themselves |
+| After a repair | Only what matches the show's id is kept | With a time to live, a repair would count late. The index is checked too, since another segment's files match each other |
+| After an unpublishing | Nothing: the catalogue is asked before any read | |
+
+`--only views --minio --at-once 16 --seconds 11` asks for 20 segments over and over, so it shows this best case: 0.50, 0.49 and 0.48 Gbps a core before, and 5.57, 4.95 and 4.51 after. No fleet was measured, nor `SignedGets` by itself.
+
+**The cold site behind a bucket misses its goal by far.** Two runs sent 3.5 and 3.0 Gbps, for a `worst5_db` of 30.1 and 29.5, with no stall. MinIO took 11 cores and the origins 7, which left the edge on shared real cores. The second run also had a queue of 214 MB at the site, which has since been [bounded](cold-sales.md).
+
 ## Not built
 
 | Idea | Why not yet |
 |---|---|
-| Whole packs on the origin's disk, in front of a bucket | It pays once several sites want the same segments. For one cold site of lone viewers it would fetch about eight times the bytes (computed). It also needs a quota, and must follow unpublishings and repairs |
-| Packs that stay open | At most a twentieth of the CPU, and an unpublishing must close them |
+| Packs that stay open | An eighth of the CPU for single tiles, but a lone viewer opens a pack only a few times, and a repair must close them |
 | A route for lines that skips HTTP's parsing | At most a sixth |

@@ -273,3 +273,9 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | `MonitoringIT` | Prometheus knows nodes by id, and `lumen_part_silent` need not exist before a part fails | That is so for `lumen_part_failing` too |
 
 A second reader found these as strict, and did not see the line in `KeysTest`.
+
+## Kept packs
+
+| Test | Change | Why |
+|---|---|---|
+| `OddBucketIT.aSlowBucketGetsOneRequestForEachReadAndManyAtOnce` | Its 160 reads of one pack make exactly 161 requests, all at once | The origin also reads that pack whole, [to keep it](origin-bundles.md#in-front-of-a-bucket) |
