@@ -153,7 +153,7 @@ the fix, what was tried in vain, and its test.
 | [An edge's pauses](edge-pauses.md) | Three options for G1, what limits a large site, and a full site in three versions |
 | [An edge's heap](edge-heap.md) | A heap sized from what is alive, and why G1 stays |
 | [Short tick](short-tick.md) | Large sites clear twice as often, in shorter bursts |
-| [Late writers](late-writers.md) | Writers go before handshakes, and a shard whose thread is late gets less of the tick |
+| [Late writers](late-writers.md) | A shard whose thread is late gets less of the tick; no priority mends a join; the lab's shaper limits the largest runs |
 | [Large machines](large-machines.md) | Where an edge's cores go, and why 32 of them do not yet carry 58 Gbps |
 | [A soak](soak.md) | Quality and memory over two hours of one region |
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |

@@ -37,7 +37,7 @@ Each row is one run on 32 idle cores, which the edge shares with its crowd.
 | 19,500 | 0.2 | 1 of 14 | 17.5 | 10.8 | 0.33 | 33.50 | 612 | 2 |
 | 20,000 | 0.2 | 2 of 7 | 4.5 | 11.6 | 0.69 | 20.00 | 5,377 | 210,000 |
 
-**Nothing in the edge is serial at these sizes.** The site's thread is a third busy, and the cache's thread less. At 12,000 viewers the network threads are three quarters busy on average, yet 1% of writes are 60 ms late, and the governor sells less. It goes by the slowest thread, and each viewer is bound to one. Whether that thread is held up by the lab's one shaper, whose queue only one core can run at a time, was not found out. Threads that take over each other's writes could gain up to a third. They were not built.
+**Nothing in the edge is serial at these sizes.** The site's thread is a third busy, and the cache's thread less. At 12,000 viewers the network threads are three quarters busy on average, yet 1% of writes are 60 ms late, and the governor sells less. It goes by the slowest thread, and each viewer is bound to one. Whether that thread is held up by the lab's one shaper, whose queue only one core can run at a time, was [found out later](late-writers.md#the-labs-shaper-is-the-limit-at-12000). Threads that take over each other's writes could gain up to a third. They were not built.
 
 At 9,000 viewers on 12 cores, all eleven threads ran 80 to 82% of the time and waited 6 to 8%. Their cores were 12% idle, with 16% in soft interrupts. So there the load is even, and the cores are nearly full.
 

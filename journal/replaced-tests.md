@@ -258,12 +258,6 @@ Its viewers now have the 30 ms of margin that every real session has. No asserti
 | `ConversionsTest.soAreChaptersAndCoverArt`, and the line on a subtitle track in that class | `ConcertIT.aTicketForASongBringsOnlyThatSongsNotes` | They promised a warning that these are dropped. They are now kept, and the successor reads each from a site. It has a Matroska film only, where the old test also had an MP4 |
 | `HttpTest.badRequestsAreToldTheCause`, its line of 5,000 bytes | The same, with 8,193 | A request line may now have 8,192 bytes, for a pass with many cameras |
 
-## Late writers
-
-| Test | Change | Why |
-|---|---|---|
-| `TickPriorityTest.onAmpleCoresTheyAlwaysGoFirst` | It expects a nice value of -10, not -5 | That is the [new value](late-writers.md). The test is as strict |
-
 ## Reports, and tickets that are judged first
 
 | Test | Change | Why |

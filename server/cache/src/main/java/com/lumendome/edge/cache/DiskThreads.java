@@ -7,6 +7,7 @@ import com.lumendome.edge.cache.machine.port.Extent;
 import com.lumendome.edge.cache.machine.port.ExtentName;
 import com.lumendome.edge.cache.machine.port.SegmentKey;
 import com.lumendome.edge.cache.machine.port.Wanted;
+import com.lumendome.host.ThreadPriority;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,13 +41,20 @@ final class DiskThreads implements DiskPort {
   private static final int BASE_READERS = 8;
   private static final int SHARP_READERS = 16;
 
+  /**
+   * Bursts wait for the readers, so they rank with an edge's writers. A thread would otherwise take
+   * the value of whichever started it. See journal/late-writers.md.
+   */
+  private static final int READERS_NICE = -5;
+
   private static final Answer READ = new Answer.Tiles(List.of());
 
   // The base layer does not wait in the queue of sharp tiles.
   private final ExecutorService baseReaders = readers(BASE_READERS);
   private final ExecutorService sharpReaders = readers(SHARP_READERS);
 
-  private final ThreadPoolExecutor writer = threads("cache-write", 1);
+  private final ThreadPoolExecutor writer =
+      threads(new DefaultThreadFactory("cache-write", true), 1);
   private final ReadTimes times = new ReadTimes();
   private final ReadBuffers indexBuffers = new ReadBuffers();
   private final CacheFolder folder;
@@ -227,18 +236,26 @@ final class DiskThreads implements DiskPort {
   }
 
   private static ExecutorService readers(int count) {
-    return threads("cache-read", count);
+    ThreadFactory named = new DefaultThreadFactory("cache-read", true);
+    return threads(
+        work ->
+            named.newThread(
+                () -> {
+                  ThreadPriority.set(READERS_NICE);
+                  work.run();
+                }),
+        count);
   }
 
   /** After a stop, work gets no reply, as on a disk that hangs. */
-  private static ThreadPoolExecutor threads(String name, int count) {
+  private static ThreadPoolExecutor threads(ThreadFactory factory, int count) {
     return new ThreadPoolExecutor(
         count,
         count,
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        new DefaultThreadFactory(name, true),
+        factory,
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

@@ -17,6 +17,12 @@ import java.util.stream.IntStream;
 final class ReadBuffers {
   private static final int LEAST_BYTES = 1_024;
 
+  /**
+   * A tick takes these buffers, and to map memory it must wait for any thread that is having pages
+   * supplied, so it maps seldom. Only what has been used takes memory.
+   */
+  private static final int BLOCK_BYTES = 128 * HugePages.BYTES;
+
   private final List<Deque<ByteBuffer>> freeBySize =
       IntStream.range(0, Integer.SIZE)
           .<Deque<ByteBuffer>>mapToObj(_ -> new ArrayDeque<>())
@@ -51,7 +57,7 @@ final class ReadBuffers {
 
   private synchronized ByteBuffer cut(int bytes) {
     if (block.remaining() < bytes) {
-      block = HugePages.allocate(Math.max(bytes, HugePages.BYTES));
+      block = HugePages.allocate(Math.max(bytes, BLOCK_BYTES));
     }
     int start = block.position();
     return block.position(start + bytes).slice(start, bytes);

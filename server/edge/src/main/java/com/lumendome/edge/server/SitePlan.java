@@ -55,7 +55,7 @@ record SitePlan(ClusterFile cluster, String id) {
         linkBytesPerSecond());
   }
 
-  /** That serve viewers. Others take handshakes. */
+  /** That serve viewers. As many again take handshakes. */
   int threads() {
     double forBytes = cluster.linkMbpsAt(id) / MBPS_A_THREAD;
     double wanted = Math.ceil(Math.max(forBytes, spec().viewers() / VIEWERS_A_THREAD));

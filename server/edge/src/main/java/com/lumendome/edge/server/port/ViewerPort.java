@@ -51,9 +51,7 @@ public final class ViewerPort implements AutoCloseable {
       ViewerLimits limits,
       ViewerMeters meters)
       throws IOException {
-    // Linux shares a core by threads, so with as many as serve, a rush would hold up the writers.
-    int greeters = Math.min(threads, Math.max(2, threads / 2));
-    handshaking = group("handshake", greeters, EpollIoHandler.newFactory());
+    handshaking = group("handshake", threads, EpollIoHandler.newFactory());
     serving = group("viewers", threads, EpollIoHandler.newFactory(0, lobby.outbox().naps));
     Handshake.Shared shared =
         new Handshake.Shared(

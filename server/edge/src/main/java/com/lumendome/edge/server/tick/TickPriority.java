@@ -11,13 +11,10 @@ import java.util.function.IntConsumer;
  */
 public final class TickPriority {
   /**
-   * Nine times another thread's share of a core. With three times, a join left the writers under a
-   * third of four cores. See journal/late-writers.md.
+   * Three times another thread's share of a core. With nine times, a rush's last viewers start late
+   * on a slow host. See journal/late-writers.md.
    */
-  private static final int NICE = -10;
-
-  /** Here the writers may need every core, and handshakes must still go on. */
-  private static final int FEW_CORES_NICE = -5;
+  private static final int NICE = -5;
 
   /** Every viewer waits while the site's thread has no core, so it goes before the writers too. */
   private static final int SITE_NICE = -15;
@@ -46,8 +43,7 @@ public final class TickPriority {
   public void follow(boolean cpuOnlyForBase) {
     if (raised != (ample || cpuOnlyForBase)) {
       raised = !raised;
-      int nice = ample ? NICE : FEW_CORES_NICE;
-      setNice.accept(raised ? nice : 0);
+      setNice.accept(raised ? NICE : 0);
     }
   }
 }

@@ -15,7 +15,7 @@ class TickPriorityTest {
 
   @Test
   void onAmpleCoresTheyAlwaysGoFirst() {
-    assertThat(niceValues(4, false, true, false)).containsExactly(-10);
+    assertThat(niceValues(4, false, true, false)).containsExactly(-5);
   }
 
   private static List<Integer> niceValues(int cores, Boolean... cpuOnlyForBase) {
