@@ -47,7 +47,7 @@ final class HeatMaps {
   }
 
   Response answer(Request request) throws IOException, InterruptedException {
-    int fromS = seconds(request, "from_s", 0);
+    int fromS = seconds(request.takingOnly("from_s", "until_s"), "from_s", 0);
     int askedUntilS = seconds(request, "until_s", fromS + MOST_SECONDS);
     if (askedUntilS <= fromS || askedUntilS - fromS > MOST_SECONDS) {
       throw new BadInputException("until_s comes 1 to " + MOST_SECONDS + " s after from_s");

@@ -46,7 +46,8 @@ final class ViewingReports {
   }
 
   Response page(Request request) throws IOException, InterruptedException {
-    ViewingQuery query = ViewingQuery.of(request);
+    ViewingQuery query =
+        ViewingQuery.of(request.takingOnly("viewer", "show", "since", "until", "page"));
     try (Closeable _ = turns.take()) {
       inquiry.catchUp();
       ClusterFile cluster = inquiry.cluster();
@@ -57,7 +58,7 @@ final class ViewingReports {
   }
 
   Response plays(Request request) throws IOException, InterruptedException {
-    ViewingQuery span = ViewingQuery.of(request);
+    ViewingQuery span = ViewingQuery.of(request.takingOnly("since", "until"));
     try (Closeable _ = turns.take()) {
       inquiry.catchUp();
       ShowEntry show = inquiry.show(request.path("show"));

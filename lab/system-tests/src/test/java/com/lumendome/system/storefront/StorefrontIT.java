@@ -194,6 +194,8 @@ class StorefrontIT {
         "{\"order\": \"1\", \"viewer\": \"a\"}",
         400,
         "either");
+    refused(Privilege.REPORTS, "GET", "/v1/viewings?order=1", "", 400, "no 'order'");
+    refused(Privilege.REPORTS, "GET", "/v1/shows/encore/plays?sinc=1", "", 400, "since, until");
     refused(Privilege.REPORTS, "GET", "/v1/viewings?page=9-1", "", 400, "no page");
     refused(Privilege.REPORTS, "GET", "/v1/shows/encore/heat?until_s=901", "", 400, "900");
     refused(Privilege.REPORTS, "GET", "/v1/shows/other/heat", "", 404, "no show");

@@ -2,6 +2,7 @@ package com.lumendome.transport.http;
 
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
+import com.lumendome.media.Excerpt;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,17 @@ public record Request(
 
   public Optional<String> query(String name) {
     return query.getOrDefault(name, List.of()).stream().findFirst();
+  }
+
+  /** A misspelt filter must not pass for none. */
+  public Request takingOnly(String... names) {
+    for (String name : query.keySet()) {
+      if (!List.of(names).contains(name)) {
+        throw new BadInputException(
+            "this takes %s, and no '%s'".formatted(String.join(", ", names), Excerpt.of(name)));
+      }
+    }
+    return this;
   }
 
   public Optional<String> header(String name) {
