@@ -18,3 +18,17 @@ Every promise held, nobody stalled, and `worst5_db` was 37.11. The table has mea
 
 - **Three of the five edges grew by about 200 MB in one step,** between minutes 45 and 65, and by at most 4 MB in the last 50 minutes. The step's cause was not found.
 - **Trace stores grew by about 11 MB an hour.** A histogram of one's heap at minute 45 found 19 MB alive, with a cached slot for each viewing so far. That cache stops at 65,536 viewings, which this run did not reach.
+
+## With a film and faults
+
+`scenarios/soak-faults.yaml` is an hour of that, and a long run's summary now shows its drift. **The hour has not been played.** A cut of 14 minutes was, once: 1,035 viewers of a film of 2048 x 1024, and each of its eight faults once. It shared 22 cores with a load of 50 to 90, so its picture and timing say little.
+
+| Until minute | 3 | 6 | 8 | 11 | 14 |
+|---|---|---|---|---|---|
+| `mean_db` | 44.86 | 45.94 | 47.12 | 47.59 | 47.84 |
+| The edge without faults, resident MB | 775 | 812 | 870 | 971 | 1,065 |
+| An origin | 370 | 391 | 405 | 425 | 435 |
+| A registrar | 173 | 177 | 181 | 181 | 182 |
+| A trace store | 208 | 215 | 221 | 229 | 237 |
+
+Three other edges levelled off at 1,250 to 1,310 MB. That one, the origins and the stores were still growing, so the run is too short to rule out a leak. Seven deadlines were missed. The five that were read were starts, up to 0.9 s late, between seconds 85 and 87 and before any fault. They were not traced.

@@ -6,6 +6,7 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.sim.media.Assets;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -31,5 +32,23 @@ class LatecomersTest {
 
     assertThat(run.verdict().promises().values()).allMatch(it -> it.violations() == 0);
     assertThat(run.report().quality().stallS()).isZero();
+  }
+
+  @Test
+  @KnownBug(journal = "late-showing-start-breaks-order", failsWith = "when 0.")
+  void aLateStartFromTheLobbyIsNoBreakOfOrder() throws IOException {
+    String yaml =
+        """
+        {name: test, seed: 4401, duration_s: 7, origin_rtt_ms: 500,
+         generate: {viewers: 12, show_seconds: 60, timing: scattered, history: 0,
+                    premiere: {share: 0.9, at_s: 2}, join_over_s: 1}}
+        """;
+    Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), yaml));
+
+    Simulation.Checked run =
+        new Simulation(scenario, new SimulationSettings(new LumenPolicy(), 1, 1), new Assets())
+            .check(folder.resolve("run"));
+
+    assertThat(run.verdict().promises().get("order").examples()).isEmpty();
   }
 }
