@@ -273,3 +273,9 @@ A second reader found these as strict, and did not see the line in `KeysTest`.
 | Test | Change | Why |
 |---|---|---|
 | `OddBucketIT.aSlowBucketGetsOneRequestForEachReadAndManyAtOnce` | Its 160 reads of one pack make exactly 161 requests, all at once | The origin also reads that pack whole, [to keep it](origin-bundles.md#in-front-of-a-bucket) |
+
+## Slow decoders
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `SiteTest.aViewerThatAsksForItGetsTilesEarlyOnlyInAv1` | `aViewerThatAsksForItGetsTilesEarlyAndMoreSoInAv1` | As exact. H.264 is meant to come 50 ms early now |

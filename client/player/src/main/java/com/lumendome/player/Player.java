@@ -135,7 +135,7 @@ public final class Player {
     if (scheduled) {
       named.add(Ability.SHOWING);
     }
-    if (config.decoders().needsAv1Early()) {
+    if (config.decoders().needsTilesEarly()) {
       named.add(Ability.EARLY);
     }
     this.homeSearch = newHomeSearch();

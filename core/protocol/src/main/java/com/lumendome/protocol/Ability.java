@@ -68,7 +68,7 @@ public enum Ability {
   /** The client plays shows whose manifest says {@code video3}. A site refuses any other those. */
   VIDEO3,
 
-  /** The client's decoders need the tiles of a show in AV1 sooner than usual. */
+  /** The client's decoders need tiles sooner than usual. */
   EARLY,
 
   /**

@@ -3,6 +3,7 @@ package com.lumendome.player.decode;
 import static java.util.stream.Collectors.toList;
 
 import com.lumendome.media.Grid;
+import com.lumendome.player.predict.MiddleFirst;
 import com.lumendome.protocol.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -11,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Leaves in a bid only as many tiles of each segment as can play at once, those most seen. */
+/** Leaves in a bid only as many tiles of each segment as can play at once, middle first. */
 public final class BidLimit {
   /**
    * A tile of the last bid may have been bought already, so it gives way only to one that will be
@@ -47,6 +48,7 @@ public final class BidLimit {
         }
       }
     }
+    MiddleFirst.weigh(seenMs);
     List<Integer> kept = chosen.get(segment);
     if (kept != null) {
       kept.forEach(tile -> seenMs[tile] *= KEEPING_FACTOR);

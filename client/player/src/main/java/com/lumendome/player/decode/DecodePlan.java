@@ -21,6 +21,12 @@ public final class DecodePlan {
   /** The part of the frames that a resting view may take. The rest is for tiles that catch up. */
   private static final double RESTING_PART = 0.8;
 
+  /**
+   * A device that can play so many tiles gets no limit. It falls behind only in a turn, and the
+   * schedule then drops what is seen least. See journal/slow-decoders.md.
+   */
+  private static final int WHOLE_VIEW = 24;
+
   /** Enough for the tiles of any view to have a slot each. More would stand idle. */
   private static final int MOST_SLOTS = 32;
 
@@ -80,7 +86,7 @@ public final class DecodePlan {
   /** The same for decoders of another speed. */
   public static int tilesAtOnce(double framesPerSecond, int frameRate) {
     double clips = RESTING_PART * framesPerSecond / frameRate;
-    return (int) Math.max(0, Math.min(Grid.TILES, clips - 1));
+    return clips - 1 >= WHOLE_VIEW ? Grid.TILES : (int) Math.max(0, clips - 1);
   }
 
   /** AV1 has too few reference pictures for that, so its tiles go in one after another. */

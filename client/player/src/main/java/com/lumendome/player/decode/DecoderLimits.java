@@ -25,10 +25,8 @@ public record DecoderLimits(int count, int framesPerSecond) {
     }
   }
 
-  /**
-   * AV1's tiles are decoded whole, one after another, so a view's last may miss its first frame.
-   */
-  public boolean needsAv1Early() {
+  /** Whether the last tiles of a view would miss their first frames, if all came just in time. */
+  public boolean needsTilesEarly() {
     return framesPerSecond < PROMPT_FRAMES_PER_SECOND;
   }
 }

@@ -11,12 +11,17 @@ public final class NearbyTiles {
 
   private BlurredViewport view = BlurredViewport.STANDARD;
 
-  /** Each tile's share of a view that is blurred by that much. */
+  /**
+   * What each tile is worth decoding: its share of a view that is blurred by that much, weighed
+   * {@link MiddleFirst}.
+   */
   public float[] shares(Pose pose, Lens lens) {
-    return shares(pose, lens, ERROR_DEG);
+    float[] shares = shares(pose, lens, ERROR_DEG);
+    MiddleFirst.weigh(shares);
+    return shares;
   }
 
-  /** The same with no margin. */
+  /** Each tile's share of the view itself. */
   public float[] inView(Pose pose, Lens lens) {
     return shares(pose, lens, 0);
   }

@@ -5,12 +5,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
+import com.lumendome.media.Lens;
+import com.lumendome.media.Pose;
 import com.lumendome.media.VideoFormat;
+import com.lumendome.media.Viewport;
 import com.lumendome.player.PlayerRig;
+import com.lumendome.player.predict.NearbyTiles;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Window;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -78,6 +83,34 @@ class DecodePlanTest {
             Stream.of(0.1f, 0.35f, 0.45f)
                 .map(rival -> tiles(limit.apply(List.of(window(0, 1_000, 0.2f, rival)), 1).get(0))))
         .containsExactly(List.of(0), List.of(0), List.of(1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "10, 15", "-100, -40", "170, 20"})
+  void withRoomForThreeTilesThoseThatAreLookedAtAreBoughtAndDecoded(double yaw, double pitch) {
+    Pose pose = new Pose(yaw, pitch);
+    NearbyTiles nearby = new NearbyTiles();
+    float[] middle = new float[Grid.TILES];
+    new Viewport(40, 40).shares(pose, middle);
+    Window view = Window.of(0, 1_000, nearby.inView(pose, Lens.STANDARD));
+    float[] worth = nearby.shares(pose, Lens.STANDARD);
+
+    List<Integer> bought = tiles(new BidLimit().apply(List.of(view), 3).getFirst());
+    assertThat(bought.stream().mapToDouble(tile -> middle[tile]).sum()).isGreaterThan(0.7);
+    assertThat(
+            IntStream.range(0, Grid.TILES)
+                .boxed()
+                .sorted(Comparator.comparingDouble(tile -> -worth[tile]))
+                .limit(3)
+                .mapToDouble(tile -> middle[tile])
+                .sum())
+        .isGreaterThan(0.7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"937, 23", "938, 72"})
+  void aDeviceThatCanPlayAWholeViewHasNoLimitOnItsTiles(int framesPerSecond, int tiles) {
+    assertThat(DecodePlan.tilesAtOnce(framesPerSecond, 30)).isEqualTo(tiles);
   }
 
   @Test

@@ -49,13 +49,13 @@ class SiteTest {
   }
 
   @Test
-  void aViewerThatAsksForItGetsTilesEarlyOnlyInAv1() {
+  void aViewerThatAsksForItGetsTilesEarlyAndMoreSoInAv1() {
     long usualMs = msUntilATileOfTheFifthSegment(VideoCodec.AV1, Set.of());
 
     assertThat(usualMs - msUntilATileOfTheFifthSegment(VideoCodec.AV1, Set.of(Ability.EARLY)))
         .isBetween(200L, 250L);
-    assertThat(msUntilATileOfTheFifthSegment(VideoCodec.H264, Set.of(Ability.EARLY)))
-        .isEqualTo(usualMs);
+    assertThat(usualMs - msUntilATileOfTheFifthSegment(VideoCodec.H264, Set.of(Ability.EARLY)))
+        .isEqualTo(50);
   }
 
   /** On a link that is the viewer's limit, so that tiles are sent as late as they may be. */
