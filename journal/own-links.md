@@ -56,3 +56,45 @@ At 5 Mbps with the choir of 0.6.1, a head that never moves loses 1.05 dB of `wor
 **Not landed: a rim that may be 110 ms late.** It cuts the still head's loss to 0.4 dB, ends the other two, and gives 40.33 in the table's first row, for up to 0.8 dB of the worst frames. But a paused viewer in `StoriesTest` then got a grant 0.16 s past its bound, which was not traced. `LateStartsTest` failed too, by chance: its schedule 4009728 is late in 24 of 64 draws with and without the change, and may be in only 5 of 16.
 
 On a full site with round trips of 200 ms, `worst5_db` fell by 0.02 dB, and on Wi-Fi it rose by 0.09.
+
+## Two faults in the timing of a lot
+
+**The fixes below are not in the product yet.** They are on the branch `w/bidding-slow-links`, with the removal of credit's allowance for hard pictures. Any change of timing redraws the simulator's pinned faults, and there three failed and were not traced: schedule 1082 of `TrialsTest`, `NarrowNetworkTest.soIsOneOfFiveSecondsBehindAQueueThatOverflows`, and the proof in `StoriesTest` that wild clocks give double grants.
+
+The still head's loss had a plainer cause than the rim, and a print of one viewer's sales showed it.
+
+- **A lot's sending time was reckoned at the link's whole rate, and what fits in that time at the rate that the base layer leaves.** So it waited until it no longer fitted, and was cut by the base layer's share. Both now use the second rate. That is the show's mean, since a segment's own base layer was sent long before.
+- **A newcomer's first segment kept the reserve of the slowest link.** It had been weighed before the link was known, and its first sale fixed that. One such second had 33.7 dB among others of 40.4. A lot is now weighed again at its first sale if the link has proved half as fast again.
+
+These are means of six cases on the tuning films, with a base layer of 41 kB: glancing at 5 Mbps (three) and at 15 (two), and recorded heads at 5. The still head is on the church of 0.6.1, at 5 Mbps. Tiles on screen had no extra worth in these runs, which changes no mean by over 0.02 dB.
+
+| Change | `worst5_db` | Still head |
+|---|---|---|
+| None | 40.03 | 37.47 |
+| The first rate mended, alone | 39.45 | 38.59 |
+| The reserve mended, alone | 40.06 | 37.47 |
+| Both | 40.18 | 38.57 |
+| Both, and a rim 120 ms late | 40.33 | 38.70 |
+| The same, spread by 30 degrees, not 40 | 40.31 | 38.67 |
+| The same, and 200 ms late | 39.96 | 38.62 |
+
+The first fix alone looked like a loss, since it made the second fault commoner. There the rim may be 100 ms late. At 120 that costs the worst 1% of frames 0.5 dB.
+
+**What failed.** A fit over 216 runs with 15 constants drawn at random found nothing else: a likelier or wider glance, bids for where the crowd looks, less deferral, and filling only 85% of the link all lost.
+Setting the reserve anew whenever the link proved faster, even after a sale, gained the same. But it made turns at a large site 0.7 ms slower at p99, as the median of 21 seeds.
+
+### On published shows that nothing was tuned on
+
+Tables of `publish` with no options, 24 glancing viewers for 60 s, and one seed. The untiled stream has 93% of the link. Its sound is 96 kb/s, not 160, in all rows but the first, which favours it by up to 0.07 dB.
+
+| Own link | Film | `worst5_db` before | after | untiled | Worst 1% of frames after | untiled |
+|---|---|---|---|---|---|---|
+| 5 Mbps | Choir | 41.43 | 41.56 | 41.57 | 39.17 | 41.50 |
+| 5 Mbps | Parade | 41.66 | 41.84 | 41.29 | 37.67 | 41.13 |
+| 5 Mbps | Club | 45.75 | 45.91 | 44.91 | 43.44 | 44.82 |
+| 15 Mbps | Choir | 47.31 | 47.32 | 46.53 | 44.50 | 46.48 |
+| 15 Mbps | Parade | 47.54 | 47.70 | 47.48 | 44.48 | 47.38 |
+| 15 Mbps | Club | 49.40 | 49.52 | 49.46 | 47.84 | 49.41 |
+
+**Without the fixes the goal is met in four rows, and missed by 0.14 and 0.06 dB. With them it is met in five, and the choir at 5 Mbps ties.** The worst frames stay 1.4 to 3.5 dB under the stream's. On the church, a tuning film whose stillness suits long GOPs, 5 Mbps is still 0.7 dB short.
+With the choir of 0.6.1 at 5 Mbps, a still head goes from 40.03 to 41.39 dB, which is more than the 1.05 that it had lost, and recorded heads from 38.64 to 38.95.
