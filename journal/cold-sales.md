@@ -57,8 +57,13 @@ Counters, once a second, showed that the site wasted more than that by how it so
 | Side by side | No guesses, and the bound on bytes in flight | 5.52 | 30.9 | 119 | 424 |
 | | And `FetchShare`, with touched slabs | 5.44 | 31.1 | 52 | 174 |
 | Alone | All but the bound on the queue, with touched slabs | 7.67 | 34.7 | 46 | 105 |
+| Alone, in another machine | **All of it, as it now stands** | 6.34 | 31.6 | 49 | 129 |
+| | | 4.60 | 30.2 | 59 | 119 |
+| | | 4.69 | 29.8 | 59 | 164 |
 
-So longer gathering showed no gain at the site. **`FetchShare` buys regrants and no bytes:** its five runs on shared cores had a p99 of 52 to 104 ms and a longest of 174 to 334. It dipped to the base layer in the join's second second, which the old rule reached later and less deeply. The bound on the queue was added for that.
+So longer gathering showed no gain at the site. **`FetchShare` buys regrants and no bytes:** its five runs on shared cores had a p99 of 52 to 104 ms and a longest of 174 to 334. It dipped to the base layer in the join's second second, which the old rule reached later and less deeply. The bound on the queue was added for that, **and has shown no gain.** The last three runs waited 2, 25 and 23 s for their host's cores, and the best one 0.4 s. They also have a higher priority for the writers and the disk's readers. Which of these cost the bytes is not known.
+
+From a warm disk, `on-demand` took 3.49 cores for 9.02 Gbps, beside 0.6.1 with 3.47 for 9.21. Its goal was 0.75 times the cores, and nothing here was aimed at it.
 
 ## Wrong guesses, and what was not built
 
