@@ -2,7 +2,7 @@
 
 **The problem.** Lumen matched an untiled stream on 0.55 of its link, and the goal is 0.5. That is 0.6 dB. [The ledger](link-ledger.md) gave a quarter of the link to the base layer and the sound. `publish` also took 5% more core-seconds than in 0.6.1.
 
-**The decision.** The base layer's picture takes 150 kbps in every film, and is sharpened. Levels 1 to 3 cost about a third more. x264 works harder on key frames, and much less on frames that no other refers to. [The manual](../docs/results/quality.md#against-an-untiled-stream) has the result.
+**The decision.** The base layer's picture takes 150 kbps in every film, and is sharpened. Levels 1 to 3 cost about a third more. x264 works harder on key frames, and much less on frames that no other refers to. [The result](../docs/results/quality.md#against-an-untiled-stream) is 0.53.
 
 A setting that an untiled stream could use as well gains nothing against it. So the search was for what only tiles pay: the base layer, a key frame in each second, few levels, and the wrapping of each tile.
 
@@ -107,7 +107,7 @@ The method is that of [the earlier search](b-frames-in-turns.md#the-encoder). x2
 | 10 | 8 | 2 | 2 | +2.1% | 0.80 |
 | 10 | 8 | 6 | 6 | +3.6% | 0.93 |
 
-The row in bold pays for `publish`'s time. In whole films it took 0.4% fewer bytes on the church, 0.7% more on the busker and 3.5% more on the drive. The rival keeps `slow`, which is 8 throughout with five references, so on balance it still has the better search.
+The row in bold was taken, for `publish`'s time. In whole films it took 0.4% fewer bytes on the church, 0.7% more on the busker and 3.5% more on the drive. The rival keeps `slow`, which is 8 throughout with five references, so on balance it still has the better search.
 
 | Change | Bytes at equal PSNR |
 |---|---|
@@ -143,6 +143,19 @@ The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosin
 | Busker | recorded | Any | 37.81 | 38.15 | 36.38 | 36.32 |
 | Drive | concert | 960 frames a second | 36.74 | 36.91 | 34.04 | 33.22 |
 | Drive | recorded | Any | 36.31 | 37.09 | 34.62 | 34.77 |
+
+## On the held-out films
+
+**The goal is missed.** At 4K the share fell from 0.55 to 0.53, and from 0.57 to 0.55 with decoders of 960 frames a second. That includes other changes to the auction and the player. The base layer can go no lower: on slow decoders the worst 1% of frames is only 0.25 to 0.5 dB over 0.6.1's in the club and the fireworks, where it was 1.9 to 3.2.
+
+**The pictures.** A model looked at one frame of the orchestra, four tiles wide. Level 2 could hardly be told from the untiled stream, and no seam showed. The base layer is poor. Faces are smears and far players vanish, but the hall and the places of people are right, and the sharpening shows no rings.
+
+**Publishing** was meant to cost less than in 0.6.1, and costs about the same. The larger levels took back what the zones had saved. Two other changes alter no byte:
+
+- x264 finishes every picture only if it has a file to write them to, and opens that again for each. The file is now deleted while it runs, which halved a quick encoder's system time and left its PSNR the same.
+- A first publish probed and hashed the film again for each earlier encoding, and no longer does. That made no difference that one run of 8 s could show.
+
+Shows of 0.6.1 and of the encoding before this one were damaged, and mended byte for byte.
 
 ## Left
 
