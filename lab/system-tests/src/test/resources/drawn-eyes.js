@@ -10,10 +10,13 @@ let layer;
 
 const { texSubImage2D, drawArrays: drawAndKeep } = WebGL2RenderingContext.prototype;
 
-/** The page says here which cells have a tile. */
+/** The page says here which cells have a tile. The headset's panel, which opens when the film ends, comes as a canvas. */
 WebGL2RenderingContext.prototype.texSubImage2D = function (...what) {
-  const cells = baseOnly ? what.at(-1).fill(0) : what.at(-1);
-  layer = cells.some((detail, i) => i % 4 === 3 && detail > 0) ? 'tiles' : 'base';
+  const cells = what.at(-1);
+  if (ArrayBuffer.isView(cells)) {
+    if (baseOnly) cells.fill(0);
+    layer = cells.some((detail, i) => i % 4 === 3 && detail > 0) ? 'tiles' : 'base';
+  }
   texSubImage2D.apply(this, what);
 };
 
