@@ -19,7 +19,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
@@ -134,9 +133,10 @@ class WrongClocksIT {
   }
 
   private static ProcessBuilder ahead(int minutes, List<String> program) {
-    List<String> command = new ArrayList<>(List.of("faketime", "-f", "+" + minutes + "m"));
-    command.addAll(program);
-    ProcessBuilder node = new ProcessBuilder(command);
+    ProcessBuilder node = new ProcessBuilder(program);
+    // The program faketime fails if a killed process of the same id has left its semaphore.
+    node.environment().put("LD_PRELOAD", "/usr/$LIB/faketime/libfaketime.so.1");
+    node.environment().put("FAKETIME", "+" + minutes + "m");
     node.environment().put("FAKETIME_DONT_FAKE_MONOTONIC", "1");
     node.environment().put("NO_FAKE_STAT", "1");
     // With that fix, the JVM's timed waits return at once.
