@@ -75,11 +75,6 @@ public record Keys(Path folder) {
     return folder.resolve("operator/deletes");
   }
 
-  /** Where the operator's commands keep the receipts of revocations. */
-  public Path receiptFolder() {
-    return folder.resolve("operator/receipts");
-  }
-
   public Path identityFile(String id) {
     return folder.resolve("nodes/" + id + ".pem");
   }
