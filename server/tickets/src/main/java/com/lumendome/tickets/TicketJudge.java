@@ -136,7 +136,7 @@ public record TicketJudge(
     long heardUpTo = AccessState.serialAt(log.index());
     String cluster = log.clusterId();
     AccessState state = log.part(AccessState.KIND);
-    if (!tickets.hasKey(ticket.keyId()) || state.keys().rulesOut(ticket.keyId(), tickets)) {
+    if (hasEnded(ticket.keyId())) {
       return Optional.of(new Denial(Kind.TICKET, "the ticket's key is retired", ticket));
     }
     long serial = state.serialOf(ticket, cluster);
@@ -168,6 +168,11 @@ public record TicketJudge(
         ticket.showSerial() <= show.serial() || (heardOfSale && namesItsPast)
             ? new Denial(Kind.SHOW, "the show has been unpublished", ticket)
             : new Denial(Kind.SITE, "this site has not heard yet that the show is back", ticket));
+  }
+
+  /** Whether nothing that this key or its secret has signed counts any more. */
+  public boolean hasEnded(String keyId) {
+    return !tickets.hasKey(keyId) || log.part(AccessState.KIND).keys().rulesOut(keyId, tickets);
   }
 
   public Optional<Showing> showingOf(Ticket ticket) {

@@ -217,6 +217,11 @@ class ConcertIT {
         .containsOnly(403);
     club.lumen(0, "unpublish", "tromso");
     assertThat(statusOf(whole)).isEqualTo(403);
+
+    assertThat(statusOf(signed)).as("a signed path names no viewer").isEqualTo(200);
+    club.lumen(0, "keys rotate-tickets", "--after-s=0");
+    soon(() -> club.lumen(0, "keys retire-tickets", "--idle-s=0"));
+    soon(() -> assertThat(statusOf(signed)).as("a path of a leaked key").isEqualTo(403));
   }
 
   @Test

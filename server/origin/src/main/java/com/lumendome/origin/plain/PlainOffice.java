@@ -104,7 +104,7 @@ public final class PlainOffice {
 
   private Response direct(Request request) {
     int camera = request.pathInt("camera");
-    TicketJudge judge = access.judge();
+    TicketJudge judge = judge();
     TicketJudge.Admitted admitted = admit(judge, request.path("ticket"), camera);
     Ticket ticket = admitted.ticket();
     String show = access.log().part(ShowNotes.KIND).ownerOf(ticket.show().toString());
@@ -149,10 +149,14 @@ public final class PlainOffice {
     return Response.text(302, "see the signed path").withHeader("location", "../../../.." + signed);
   }
 
-  private TicketJudge.Admitted admit(TicketJudge judge, String ticket, int camera) {
+  private TicketJudge judge() {
     if (!access.informed()) {
       throw new HttpError(503, "this origin has not caught up with the control log");
     }
+    return access.judge();
+  }
+
+  private static TicketJudge.Admitted admit(TicketJudge judge, String ticket, int camera) {
     try {
       return judge.admit(ticket, camera, false);
     } catch (Denial denial) {
@@ -209,8 +213,8 @@ public final class PlainOffice {
   /** Every origin has the secret of a key that has sold a ticket. */
   private String signature(String keyId, String show, long until, String file) {
     String secret = access.state().use(keyId).passSecret();
-    if (secret.isEmpty()) {
-      throw new HttpError(403, "this origin knows no such key");
+    if (judge().hasEnded(keyId) || secret.isEmpty()) {
+      throw new HttpError(403, "this path's key is retired or unknown");
     }
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
