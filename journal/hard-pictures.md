@@ -108,7 +108,7 @@ These options were tried on the charge by the tile. They are means over three tu
 | Hardship of 5 steps | 39.13 | 0.59 | 0.17 |
 | Debt halves a bid's worth after 0.4 s, not 1 | 39.03 | 0.60 | 0.15 |
 
-Every way to hold cheaters to their old gain took the honest viewers' gain away, or more. The difficulty gains 0.4 dB on the one uneven film, and doubles what such cheaters gain and cost. **That is still open:** either charge by the tile, or remove it.
+Every way to hold cheaters to their old gain took the honest viewers' gain away, or more. The difficulty gains 0.4 dB on the one uneven film, and doubles what such cheaters gain and cost. **So it was removed;** commit `1f8582e0b` has it.
 
 ## Not taken
 

@@ -279,3 +279,10 @@ A second reader found these as strict, and did not see the line in `KeysTest`.
 | Old | Successor | Verdict |
 |---|---|---|
 | `SiteTest.aViewerThatAsksForItGetsTilesEarlyOnlyInAv1` | `aViewerThatAsksForItGetsTilesEarlyAndMoreSoInAv1` | As exact. H.264 is meant to come 50 ms early now |
+
+## Credit for hard pictures
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `AuctionTest.aHardPictureGetsMoreThanAFairShareForGood` | None | It lapses with the division of payments by difficulty, which was never released |
+| `AuctionTest.aFakerOnAHardPictureIsHeldToWhatThatPictureNeeds` | `aFakerOnAHardPictureIsHeldToAFairShare` | Stricter: 1.15 shares, not 2.3 |

@@ -19,6 +19,7 @@ public final class Auction implements Allocator {
   private static final double FLOOR_STEPS_PER_SECOND = 6.0 * Price.STEPS_PER_OCTAVE;
 
   private final List<AuctionShard> shards = new ArrayList<>();
+  private final List<WorstViewWeight> hardships = new ArrayList<>();
   private final List<List<Book>> books = new ArrayList<>();
   private final Credit credit = new Credit();
   private final PriceSearch search = new PriceSearch();
@@ -82,7 +83,7 @@ public final class Auction implements Allocator {
       credit.settle(books, search.price(), market::inShards);
     }
     shards.forEach(shard -> shard.poll(market.nowUs()));
-    reservoir.open(market, shards.getFirst().hardship.habitSteps());
+    reservoir.open(market, hardships.getFirst().habitSteps());
     int price = search.run(market.nowUs(), (int) floor, reservoir);
     floor =
         Math.max(0, Math.max(price - CURVE_DEPTH, floor - FLOOR_STEPS_PER_SECOND * tickUs / 1e6));
@@ -92,8 +93,7 @@ public final class Auction implements Allocator {
   @Override
   public void close(long readAheadBytes) {
     reservoir.sent(readAheadBytes);
-    SiteMean.endTick(shards, shard -> shard.hardship.usual, tickUs);
-    SiteMean.endTick(shards, shard -> shard.difficulty.usualLog, tickUs);
+    WorstViewWeight.endTick(hardships, tickUs);
     shards.forEach(shard -> shard.quote(Math.max(0, (int) floor - Price.STEPS_PER_OCTAVE)));
   }
 
@@ -115,5 +115,6 @@ public final class Auction implements Allocator {
   private void addShard(Ladders ladders) {
     shards.add(new AuctionShard(credit, search, hardshipStrength, ladders));
     books.add(shards.getLast().books);
+    hardships.add(shards.getLast().hardship);
   }
 }

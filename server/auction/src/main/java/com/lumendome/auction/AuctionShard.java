@@ -9,7 +9,6 @@ final class AuctionShard implements Allocator {
   final List<Book> books = new ArrayList<>();
   final DemandTable table = new DemandTable();
   final WorstViewWeight hardship;
-  final Difficulty difficulty = new Difficulty();
 
   private final IdentityHashMap<Bidder, Book> bookOf = new IdentityHashMap<>();
 
@@ -29,7 +28,7 @@ final class AuctionShard implements Allocator {
     this.credit = credit;
     this.search = search;
     hardship = new WorstViewWeight(hardshipStrength);
-    appraiser = new Appraiser(table, lineup, hardship, difficulty);
+    appraiser = new Appraiser(table, lineup, hardship);
     desk = new Book.Desk(ladders, appraiser);
     seller = new Seller(appraiser);
     search.include(table);

@@ -175,27 +175,14 @@ class AuctionTest {
   }
 
   @Test
-  void aHardPictureGetsMoreThanAFairShareForGood() {
-    fill();
-    float[] shares = unevenView(new Random(2));
-    Viewer viewer = site.join("ann", _ -> shares);
-    viewer.index = FakeSite.picture(4);
-    site.run(20_000);
-    viewer.bytes = 0;
-    site.run(20_000);
-    assertThat(viewer.bytes / 20.0).isGreaterThan(1.6 * SHARE);
-  }
-
-  @Test
-  void aFakerOnAHardPictureIsHeldToWhatThatPictureNeeds() {
+  void aFakerOnAHardPictureIsHeldToAFairShare() {
     fill();
     Viewer faker = site.join("eve", bid -> view(bid % 6 * 12, 12, 1));
     faker.index = FakeSite.picture(4);
     site.run(20_000);
     faker.bytes = 0;
     site.run(40_000);
-    double needed = Math.pow(10, 0.4 * 0.75) * SHARE;
-    assertThat(faker.bytes / 40.0).isLessThan(1.15 * needed);
+    assertThat(faker.bytes / 40.0).isLessThan(1.15 * SHARE);
   }
 
   @Test
