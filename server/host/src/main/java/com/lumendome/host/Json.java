@@ -6,6 +6,10 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
@@ -16,6 +20,8 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.ValueDeserializer;
 import tools.jackson.databind.cfg.CoercionAction;
 import tools.jackson.databind.cfg.CoercionInputShape;
+import tools.jackson.databind.exc.MismatchedInputException;
+import tools.jackson.databind.exc.UnrecognizedPropertyException;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.module.SimpleModule;
 import tools.jackson.databind.type.LogicalType;
@@ -40,11 +46,20 @@ public final class Json {
           .build();
 
   private static final class TypedTime extends ValueDeserializer<Instant> {
+    /** The year 5138 in seconds, and 1973 in milliseconds. */
+    private static final double TOO_MANY_S = 1e11;
+
     @Override
     public Instant deserialize(JsonParser json, DeserializationContext context) {
-      return json.hasToken(JsonToken.VALUE_STRING)
-          ? TypedInput.time(json.getString()).toInstant()
-          : MAPPER.treeToValue(context.readTree(json), Instant.class);
+      if (json.hasToken(JsonToken.VALUE_STRING)) {
+        return TypedInput.time(json.getString()).toInstant();
+      }
+      if (!json.currentToken().isNumeric() || Math.abs(json.getDoubleValue()) >= TOO_MANY_S) {
+        throw new BadInputException(
+            "a time is a text such as 2027-03-01T19:30:00+01:00, or a number of seconds since"
+                + " 1970, not of milliseconds");
+      }
+      return MAPPER.treeToValue(context.readTree(json), Instant.class);
     }
   }
 
@@ -79,8 +94,33 @@ public final class Json {
       }
       return value;
     } catch (JacksonException e) {
-      throw new BadInputException("the JSON cannot be used: " + e.getOriginalMessage(), e);
+      throw new BadInputException("the JSON cannot be used: " + causeOf(e), e);
     }
+  }
+
+  /** Jackson's own words name Java's classes, and not the field. */
+  private static String causeOf(JacksonException e) {
+    String field =
+        e.getPath().stream()
+            .map(JacksonException.Reference::getPropertyName)
+            .filter(Objects::nonNull)
+            .collect(Collectors.joining("."));
+    return switch (e) {
+      case UnrecognizedPropertyException _ -> "Unrecognized property \"" + field + "\"";
+      case MismatchedInputException it when !field.isEmpty() && it.getTargetType() != null ->
+          field + " needs " + kindOf(it.getTargetType());
+      default -> (field.isEmpty() ? "" : field + ": ") + e.getOriginalMessage();
+    };
+  }
+
+  private static String kindOf(Class<?> type) {
+    if (Collection.class.isAssignableFrom(type)) {
+      return "a list";
+    }
+    if (List.of(Integer.class, int.class, Long.class, long.class).contains(type)) {
+      return "a whole number";
+    }
+    return type == String.class ? "a text" : "another kind of value";
   }
 
   /** Writes its length first, so that other data may follow. */

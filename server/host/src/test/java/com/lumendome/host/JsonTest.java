@@ -8,6 +8,7 @@ import com.lumendome.media.BadInputException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class JsonTest {
@@ -32,6 +33,24 @@ class JsonTest {
     assertThatThrownBy(() -> read("{'opens': '" + time + "'}"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("such as 2027-");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {'opens': 1900000000000} | not of milliseconds
+          {'opens': true}          | opens: a time is a text
+          {'life_s': 1.5}          | life_s needs a whole number
+          {'life': 1}              | Unrecognized property "life"
+          """)
+  void aRefusalNamesTheFieldAndNoClass(String json, String cause) {
+    assertThatThrownBy(() -> read(json))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining(cause)
+        .hasMessageNotContainingAny("java.", "lumendome");
   }
 
   @Test

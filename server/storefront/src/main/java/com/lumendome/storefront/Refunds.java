@@ -3,6 +3,7 @@ package com.lumendome.storefront;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.host.Causes;
+import com.lumendome.media.BadInputException;
 import com.lumendome.state.access.AccessChange;
 import com.lumendome.state.access.RevocationKey;
 import com.lumendome.state.catalogue.CatalogueClient;
@@ -46,13 +47,19 @@ final class Refunds {
     }
   }
 
+  private List<String> ids(String show) {
+    try {
+      return new CatalogueClient(inquiry.log()).ids(show);
+    } catch (BadInputException unknown) {
+      throw new HttpError(404, "no show has this id or title");
+    }
+  }
+
   private long commit(Refund refund) throws InterruptedException {
     inquiry.catchUp();
     try {
       inquiry.log().requirePastGate("a refund");
-      List<String> keys =
-          RevocationKey.allOf(
-              refund.order, refund.viewer, refund.show, new CatalogueClient(inquiry.log())::ids);
+      List<String> keys = RevocationKey.allOf(refund.order, refund.viewer, refund.show, this::ids);
       return new AccessChange.Revocation(keys).proposeTo(inquiry.log()).join().orThrow().index();
     } catch (LogUnavailableException e) {
       throw new HttpError(503, Causes.describe(e));
