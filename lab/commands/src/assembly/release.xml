@@ -97,8 +97,15 @@
         <include>client/sample/src/main/java/**</include>
         <include>client/player/src/test/resources/hedge-vectors.json</include>
       </includes>
+      <excludes><exclude>client/browser/example/*.py</exclude></excludes>
       <fileMode>0644</fileMode>
       <directoryMode>0755</directoryMode>
+    </fileSet>
+    <fileSet>
+      <directory>${project.basedir}/../../client/browser/example</directory>
+      <outputDirectory>client/browser/example</outputDirectory>
+      <includes><include>*.py</include></includes>
+      <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
       <directory>${project.basedir}/../../core/media/${build.folder}</directory>

@@ -97,6 +97,7 @@ class ReleaseIT {
             "words.json");
     assertThat(web.resolve("index.html")).content().contains("src=\"bundle.js\"");
     assertThat(web.resolve("lumen.js")).content().contains(" as mount}");
+    assertThat(web.resolveSibling("client/browser/example/shop.py")).isExecutable();
   }
 
   @Test
