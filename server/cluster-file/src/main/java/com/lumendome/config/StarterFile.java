@@ -45,8 +45,8 @@ public final class StarterFile {
     }
     return """
       # A Lumen Dome cluster. 'lumen up' runs all of it on this machine. To spread it out, give each
-      # node its machine's address, then run 'lumen keys rotate-nodes'. Running nodes follow edits to
-      # sites, neighbors and addresses within a second. Paths are relative to this file.
+      # node its machine's address, then run 'lumen keys rotate-nodes'. There, run 'lumen map apply'
+      # after each edit of the nodes. Paths are relative to this file.
 
       keys: keys            # certificates, ticket keys and the operator credential
       data: data            # a folder for each node

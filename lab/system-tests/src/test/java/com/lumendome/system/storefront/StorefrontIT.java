@@ -187,7 +187,13 @@ class StorefrontIT {
     refused(Privilege.TICKETS, "GET", "/v1/viewings", "", 403, "reports");
     refused(Privilege.METRICS, "GET", "/v1/shows/encore/plays", "", 403, "reports");
     refused(Privilege.TICKETS, "POST", "/v1/refunds", "{}", 400, "either an order");
-    refused(Privilege.TICKETS, "POST", "/v1/refunds", "{\"viewer\": \"a\", \"show\": \"no\"}", 404, "no show");
+    refused(
+        Privilege.TICKETS,
+        "POST",
+        "/v1/refunds",
+        "{\"viewer\": \"a\", \"show\": \"no\"}",
+        404,
+        "no show");
     refused(
         Privilege.TICKETS,
         "POST",

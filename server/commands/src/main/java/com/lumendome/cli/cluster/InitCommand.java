@@ -74,7 +74,13 @@ public final class InitCommand implements Callable<Integer> {
     if (!(byteScale >= MIN_BYTE_SCALE && byteScale <= 1)) {
       throw new BadInputException("--byte-scale must be from 0.0001 to 1, not " + byteScale);
     }
-    regions.forEach(Member::checkId);
+    for (String region : regions) {
+      try {
+        Member.checkId(region);
+      } catch (BadInputException e) {
+        throw new BadInputException("--regions has '" + region + "', but " + e.getMessage(), e);
+      }
+    }
     if (Set.copyOf(regions).size() < regions.size()) {
       throw new BadInputException("--regions names a region twice");
     }
