@@ -47,7 +47,8 @@ public record Captions(List<Cue> cues) {
   /** Takes SRT or WebVTT. */
   public static Captions parse(String text) {
     boolean webVtt = text.stripLeading().startsWith("WEBVTT");
-    List<String> lines = text.lines().toList();
+    // Windows doubles the return where a program writes CR LF as text.
+    List<String> lines = text.replace("\r\r\n", "\n").lines().toList();
     List<Cue> cues = new ArrayList<>();
     for (int at = 0; at < lines.size(); at++) {
       if (!isTiming(lines.get(at))) {

@@ -18,7 +18,7 @@ import java.util.regex.Pattern;
 public final class SetList {
   private static final Pattern LINE =
       Pattern.compile(
-          "(TIME)(?:[-–](TIME))?\\h+(?:[-–]\\h+)?(.+)"
+          "(TIME)(?:(?:\\h*[-–—]\\h*|\\t)(TIME))?\\h+(?:[-–—]\\h+)?(.+)"
               .replace("TIME", "(?=[0-9]+:)" + ShowTime.PATTERN));
 
   private SetList() {}

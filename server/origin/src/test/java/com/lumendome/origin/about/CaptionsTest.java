@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CaptionsTest {
   private static final String SRT =
@@ -89,6 +90,18 @@ class CaptionsTest {
       })
   void aBadFileSaysWhereAndWhy(String timing, String cause) {
     assertThatThrownBy(() -> Captions.parse("1\n" + timing + "\nLa\n")).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aLineMayEndInTwoReturns() {
+    assertThat(Captions.parse(SRT.replace("\r", "\r\r"))).isEqualTo(Captions.parse(SRT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0:01 - 0:04 Intro", "0:01 — 0:04 — Intro", "0:01\t0:04\tIntro"})
+  void aSongsRangeIsReadAsItIsTyped(String line) {
+    assertThat(SetList.parse(line + "\n0:09 - 4:33", 300))
+        .containsExactly(new Song("Intro", 1, 4), new Song("4:33", 9, 300));
   }
 
   @Test
