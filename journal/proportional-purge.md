@@ -53,6 +53,18 @@ Two checks were made once, before that last change. A folder of 0.5.0 went throu
 
 ## Towards 20 GB
 
-With 2,000,000 chunks of 40,000 viewers, a store has 2.4 GB. It refilled in 58 s, exported in 33 s, erased a viewer in 4.9 s, and one show of ten in 38 s. A store of 20 GB takes twelve minutes just to fill, and was not timed; `bench trace-stores --folder` now keeps one between runs.
+With 2,000,000 chunks of 40,000 viewers, a store has 2.4 GB. It refilled in 58 s, exported in 33 s, erased a viewer in 4.9 s, and one show of ten in 38 s.
+
+17,000,000 chunks, about 20 GB by proportion, were tried once, at commit `00291ea66` on 32 idle cores. `bench trace-stores --folder` kept the stores between the steps.
+
+| Step | Seconds | If linear from 2.4 GB |
+|---|---|---|
+| Fill, at 20,339 chunks a second; every chunk was read back twice | 836 | |
+| Export, to memory in place of a disk | 202 | 283 |
+| Two restarts, one of them empty, and a read-back of all three stores | **stopped at 900** | 495 for the refill, and up to 270 for the read-back |
+| Erase a viewer | 5.8 | |
+| Erase one show of ten | 199 | 319 |
+
+The stopped step printed nothing, so the refill's own time is not known. The erases ran after it, so one of the three stores may have held less. The delete said 100,000 chunks, which is where it stops counting.
 
 By reading, there is one cliff ahead. A refill reads chunks in the order of their upload, which goes round all viewings of a showing. The engine keeps 1,024 tables of 32 MB open, so past 32 GB of one showing most reads would open a table.
