@@ -8,7 +8,7 @@ the fix, what was tried in vain, and its test.
 |---|---|
 | [First version](first-version.md) | What `v0.1.0` had to meet, and the runs that led to it |
 | [Auction](auction.md) | One price for the link, with credit in place of money |
-| [The auction on real films](hard-pictures.md) | Credit allows for hard tiles, and lots are due 30 ms early; little else is left to win |
+| [The auction on real films](hard-pictures.md) | Lots are due 30 ms early, and credit that allowed for hard tiles helped cheaters; little else is left to win |
 | [A film's worst seconds](first-fill.md) | Filling the store first gains up to 0.2 dB, and is not in the product; every constant is at a flat top |
 | [Viewers' own links](own-links.md) | Bid beside the view when a correction would be slow, and share the link between two segments at one price |
 | [Grant length](grant-length.md) | A grant lasts a tick, not a round |
@@ -111,7 +111,7 @@ the fix, what was tried in vain, and its test.
 | [Grey site](grey-site.md) | A site counts the ticks that it skips |
 | [Waiting line](waiting-line.md) | A free place goes to whoever has waited longest |
 | [Three decoders](three-decoders.md) | Tiles take turns in one H.264 stream, rather than in a pool |
-| [Slow decoders](slow-decoders.md) | No limit on tiles for a device that can play a view; the middle first for one that cannot |
+| [Slow decoders](slow-decoders.md) | Decode for the coming view. No limit on tiles for a device that can play a view; the middle first for one that cannot |
 | [Browsers against the master](browsers-against-the-master.md) | The reported quality is that of the decoded pixels, within 0.3 dB |
 | [B frames in turns](b-frames-in-turns.md) | A turn is a group of four frames; x264's settings for tiles, and a hardware decoder |
 | [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |

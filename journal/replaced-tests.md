@@ -286,3 +286,9 @@ A second reader found these as strict, and did not see the line in `KeysTest`.
 |---|---|---|
 | `AuctionTest.aHardPictureGetsMoreThanAFairShareForGood` | None | It lapses with the division of payments by difficulty, which was never released |
 | `AuctionTest.aFakerOnAHardPictureIsHeldToWhatThatPictureNeeds` | `aFakerOnAHardPictureIsHeldToAFairShare` | Stricter: 1.15 shares, not 2.3 |
+
+## The coming view
+
+| Old | Successor | Verdict |
+|---|---|---|
+| `DecodePlanTest.withRoomForThreeTilesThoseThatAreLookedAtAreBoughtAndDecoded` | The same | Stricter. It asks the schedule which three tiles it decodes, where it sorted their shares itself. The poses and the bound are the same |

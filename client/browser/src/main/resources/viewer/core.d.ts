@@ -86,7 +86,7 @@ export const WebEnquiry: {
   read(bytes: Signed): { reason: Reason | 'ready'; cause: string; untilOpenMs: number } | null;
 };
 
-export const WebView: {
+export class WebView {
   shares(gaze: Pose, lens: Lens): Float32Array;
-  nearby(gaze: Pose, lens: Lens): Float32Array;
-};
+  coming(gaze: Pose, lens: Lens, nowMs: number): Float32Array;
+}

@@ -51,7 +51,7 @@ export class Figures {
     const { playhead, shown: { buffer }, trace, status, trouble, renewals } = player;
     const { site, lostChunks } = status;
     const levels = buffer.base(playhead.segment) && drawnLevels;
-    const inView = WebView.shares(gaze, lens);
+    const inView = new WebView().shares(gaze, lens);
     const centre = tileAt(gaze);
     for (const [tile, cell] of this.#mapCells.entries()) {
       showLevel(cell, levels?.[tile]);

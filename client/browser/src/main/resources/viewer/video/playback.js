@@ -13,6 +13,7 @@ import { VideoSurface } from './surface.js';
 export class Playback {
   #counted = { atMs: 0, frames: 0, perS: 0 };
   #format;
+  #view = new WebView();
 
   /** @param {VideoFormat} format @param {VideoDecoderConfig} config @param {MediaBuffer} buffer @param {Speaker | undefined} speaker if it has sound */
   constructor(format, config, buffer, speaker) {
@@ -24,7 +25,7 @@ export class Playback {
 
   /** @param {Playhead} playhead it has just been advanced @param {Look} look @param {number} nowMs */
   follow(playhead, { gaze, lens }, nowMs) {
-    this.film.follow(playhead, WebView.nearby(gaze, lens));
+    this.film.follow(playhead, this.#view.coming(gaze, lens, nowMs));
     this.sound?.follow(playhead.segment);
     const [{ atMs, frames: before }, { frames }] = [this.#counted, this.surface];
     if (nowMs - atMs >= 1000) this.#counted = { atMs: nowMs, frames, perS: (1000 * (frames - before)) / (nowMs - atMs) };

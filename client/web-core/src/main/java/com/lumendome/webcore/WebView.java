@@ -10,9 +10,10 @@ import org.teavm.jso.typedarrays.Float32Array;
 
 /** Which tiles the viewer faces. */
 public final class WebView {
-  private static final NearbyTiles TILES = new NearbyTiles();
+  private final NearbyTiles tiles = new NearbyTiles();
 
-  private WebView() {}
+  @JSExport
+  public WebView() {}
 
   /** The page's gaze. */
   public interface Gaze extends JSObject {
@@ -37,14 +38,15 @@ public final class WebView {
 
   /** Each tile's share of the view. */
   @JSExport
-  public static Float32Array shares(Gaze gaze, Shape shape) {
-    return Float32Array.fromJavaArray(TILES.inView(pose(gaze), lens(shape)));
+  public Float32Array shares(Gaze gaze, Shape shape) {
+    return Float32Array.fromJavaArray(tiles.inView(pose(gaze), lens(shape)));
   }
 
-  /** The same with the tiles that a turn would soon reach, which are worth decoding. */
+  /** The same for the view to which the head is turning, whose tiles are worth decoding. */
   @JSExport
-  public static Float32Array nearby(Gaze gaze, Shape shape) {
-    return Float32Array.fromJavaArray(TILES.shares(pose(gaze), lens(shape)));
+  public Float32Array coming(Gaze gaze, Shape shape, double nowMs) {
+    return Float32Array.fromJavaArray(
+        tiles.coming(pose(gaze), lens(shape), (long) (nowMs * 1_000)));
   }
 
   static Pose pose(Gaze gaze) {

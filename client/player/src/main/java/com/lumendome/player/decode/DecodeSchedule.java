@@ -2,6 +2,7 @@ package com.lumendome.player.decode;
 
 import com.lumendome.media.Grid;
 import com.lumendome.media.frames.FrameOrder;
+import com.lumendome.player.predict.MiddleFirst;
 import com.lumendome.protocol.Hello;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +21,13 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what the caller keeps of a clip
  */
 public final class DecodeSchedule<T> {
-  /** Every tile gets these frames before any gets later ones, the worthiest first. */
+  /**
+   * A tile with less of the view is only beside it, and gets the time that the others leave. See
+   * journal/slow-decoders.md.
+   */
+  private static final float SEEN_SHARE = 0.008f;
+
+  /** Every seen tile gets these frames before any gets later ones, the worthiest first. */
   private static final double URGENT_S = 0.06;
 
   /** These frames stay on screen while a sharper tile is decoded from its start. */
@@ -46,6 +53,10 @@ public final class DecodeSchedule<T> {
   private final Comparator<Clip> byWorth = Comparator.comparingDouble(clip -> -clip.worth());
 
   private float[] shares = new float[Grid.TILES];
+
+  /** The shares, weighed {@link MiddleFirst} if not all tiles can play. */
+  private float[] worths = shares;
+
   private int tilesAtOnce;
   private int mostTiles;
   private int due;
@@ -104,7 +115,7 @@ public final class DecodeSchedule<T> {
     double worth() {
       double toCome = (segment + 1.0) * frameRate - due;
       double shown = toCome / (toCome + (double) Math.max(0, due - nextNumber()) / order.group());
-      return shares[part] * shown;
+      return worths[part] * shown;
     }
 
     void leaveSlot() {
@@ -176,6 +187,10 @@ public final class DecodeSchedule<T> {
     base.follow(due, SEGMENTS_HELD);
     shares = view;
     mostTiles = still ? Grid.TILES : tilesAtOnce;
+    worths = view.clone();
+    if (mostTiles < Grid.TILES) {
+      MiddleFirst.weigh(worths);
+    }
     int playing = due / frameRate;
     for (Map.Entry<Integer, Map<Integer, Clip>> held : segments.entrySet()) {
       if (due < before || held.getKey() < playing) {
@@ -229,11 +244,14 @@ public final class DecodeSchedule<T> {
     }
     Clip clip = lastFed.get(decoder);
     if (clip == null || clip.slot == null || !clip.isAmidGroup()) {
-      clip = firstWithin(URGENT_S, decoder);
+      clip = firstWithin(URGENT_S, SEEN_SHARE, decoder);
+    }
+    if (clip == null) {
+      clip = firstWithin(AHEAD_S, SEEN_SHARE, decoder);
     }
     if (clip == null) {
       // A decoder that takes one tile at a time needs most of a second to get through a view.
-      clip = firstWithin(plan.slots() == 1 ? 1 : AHEAD_S, decoder);
+      clip = firstWithin(plan.slots() == 1 ? 1 : AHEAD_S, 0, decoder);
     }
     if (clip == null || clip.slot == null) {
       return null;
@@ -293,10 +311,13 @@ public final class DecodeSchedule<T> {
   }
 
   /** The clip in one of this decoder's slots that should go on, for frames up to so far ahead. */
-  private @Nullable Clip firstWithin(double aheadS, int decoder) {
+  private @Nullable Clip firstWithin(double aheadS, float leastShare, int decoder) {
     int last = due + (int) Math.ceil(aheadS * frameRate);
     for (Clip clip : wanted) {
-      if (clip.fed < frameRate && clip.nextNumber() <= last && plan.suits(decoder, clip.level)) {
+      if (shares[clip.part] >= leastShare
+          && clip.fed < frameRate
+          && clip.nextNumber() <= last
+          && plan.suits(decoder, clip.level)) {
         if (clip.slot == null && !seat(clip, decoder) && !hasRoomAnywhere(clip.level)) {
           return nearestItsEnd(decoder);
         }

@@ -33,7 +33,8 @@ final class DecoderFeed {
   private final Map<Integer, SegmentMedia> segments = new ConcurrentHashMap<>();
   private final DecoderLimits limits;
   private final NearbyTiles nearby = new NearbyTiles();
-  private float[] view = new float[Grid.TILES];
+  private @Nullable Pose pose;
+  private Lens lens = Lens.STANDARD;
   private volatile @Nullable Decoding decoding;
 
   /** The streams' threads share the schedule, and hold its lock. */
@@ -90,19 +91,21 @@ final class DecoderFeed {
   }
 
   void look(Pose pose, Lens lens) {
-    view = nearby.shares(pose, lens);
+    this.pose = pose;
+    this.lens = lens;
   }
 
   /**
    * The segment before is kept too, for a renderer that has just read a frame of it. So is its GOP,
    * which is not sent again after a step back.
    */
-  void moveTo(long positionUs, boolean still) {
+  void moveTo(long positionUs, boolean still, long nowUs) {
     int playing = (int) (positionUs / Grid.SEGMENT_US);
     Decoding real = decoding;
     if (real != null) {
       int first = playing - real.format().baseGops().seconds();
       segments.keySet().removeIf(segment -> segment < first || segment > playing + MAX_AHEAD);
+      float[] view = pose == null ? new float[Grid.TILES] : nearby.coming(pose, lens, nowUs);
       synchronized (real.schedule()) {
         real.schedule().follow(positionUs, view, still);
       }
@@ -110,9 +113,10 @@ final class DecoderFeed {
   }
 
   /** Keeps up with the camera that this one is to replace. */
-  void follow(DecoderFeed shown, long positionUs, boolean still) {
-    view = shown.view;
-    moveTo(positionUs, still);
+  void follow(DecoderFeed shown, long positionUs, boolean still, long nowUs) {
+    pose = shown.pose;
+    lens = shown.lens;
+    moveTo(positionUs, still, nowUs);
   }
 
   /** The most that can be on screen; null unless the application takes its frames from streams. */

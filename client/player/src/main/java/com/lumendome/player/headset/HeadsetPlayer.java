@@ -364,9 +364,10 @@ public final class HeadsetPlayer implements AutoCloseable {
     Snapshot before = snapshot;
     Snapshot now = snapshot(nowUs);
     snapshot = now;
-    feed.moveTo(now.stats().positionUs(), now.state() == PlaybackState.PAUSED);
+    boolean still = now.state() == PlaybackState.PAUSED;
+    feed.moveTo(now.stats().positionUs(), still, nowUs);
     if (!fetched.equals(feed)) {
-      fetched.follow(feed, now.stats().positionUs(), now.state() == PlaybackState.PAUSED);
+      fetched.follow(feed, now.stats().positionUs(), still, nowUs);
     }
     now.tellChanges(before, listener, listenerThread);
   }

@@ -15,8 +15,8 @@ import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Window;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,18 +93,22 @@ class DecodePlanTest {
     float[] middle = new float[Grid.TILES];
     new Viewport(40, 40).shares(pose, middle);
     Window view = Window.of(0, 1_000, nearby.inView(pose, Lens.STANDARD));
-    float[] worth = nearby.shares(pose, Lens.STANDARD);
+    DecodeSchedule<Integer> schedule =
+        new DecodeSchedule<>(new DecodePlan(DecoderLimits.DEFAULT, EIGHT_K));
+    schedule.limitTiles(3);
+    schedule.follow(0, nearby.coming(pose, Lens.STANDARD, 0), false);
+    IntStream.range(0, Grid.TILES).forEach(tile -> schedule.add(0, tile, 1, tile));
+    List<Integer> decoded =
+        Stream.generate(() -> schedule.next(1, 0))
+            .takeWhile(Objects::nonNull)
+            .map(DecodeSchedule.Turn::clip)
+            .distinct()
+            .toList();
 
     List<Integer> bought = tiles(new BidLimit().apply(List.of(view), 3).getFirst());
     assertThat(bought.stream().mapToDouble(tile -> middle[tile]).sum()).isGreaterThan(0.7);
-    assertThat(
-            IntStream.range(0, Grid.TILES)
-                .boxed()
-                .sorted(Comparator.comparingDouble(tile -> -worth[tile]))
-                .limit(3)
-                .mapToDouble(tile -> middle[tile])
-                .sum())
-        .isGreaterThan(0.7);
+    assertThat(decoded).hasSize(3);
+    assertThat(decoded.stream().mapToDouble(tile -> middle[tile]).sum()).isGreaterThan(0.7);
   }
 
   @ParameterizedTest

@@ -126,6 +126,17 @@ class DecodeScheduleTest {
   }
 
   @Test
+  void aTileBesideTheViewWaitsUntilThoseInItAreAhead() {
+    open(3, 100_000);
+    see(0, 2);
+    shares[1] = 0.001f;
+    arrive(0, 0, 2, SMALL);
+    play(4);
+
+    assertThat(tileFrames).containsExactly(0, 1, 2, 3, 4, 5, 0, 1, 2, 3, 4, 5);
+  }
+
+  @Test
   void aHeldPictureGetsAllItsTilesHoweverSlowTheDevice() {
     open(3, 300);
     see(0, 24);

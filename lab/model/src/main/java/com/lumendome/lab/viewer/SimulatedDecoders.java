@@ -57,7 +57,7 @@ final class SimulatedDecoders {
 
   void follow(long positionUs, Pose pose, Lens lens, boolean still, long nowUs) {
     workUntil(nowUs);
-    schedule.follow(positionUs, nearby.shares(pose, lens), still);
+    schedule.follow(positionUs, nearby.coming(pose, lens, nowUs), still);
   }
 
   /** The frame with only those sharp tiles whose pictures are ready. */
