@@ -187,3 +187,12 @@ The last three have the [mended window](bugs/outage-narrows-the-fill-window.md).
 | `f8ead204` | 36.42, 36.47, 36.48 | 9.4 to 9.5 | 55, 42, 35 | 268, 341, 246 | 3,606 to 4,035 |
 
 The very first run's crowd was short of CPU. **Regrants miss their limit of 100 ms in every run.** The second commit takes a quarter more memory, probably for [the collector's options](edge-pauses.md), which gain nothing here.
+
+## At real size, with crowds beside their sites
+
+**The questions,** written before any machine was borrowed. The region above missed its gate of 0.5 dB, but the whole peak is now wanted anyway, to show [where its time goes](where-the-time-goes.md).
+
+1. At real size and true speed, with today's faults, does the peak keep its promises, and which machines finish each phase last? It sends about 800 Gbps and takes some 600 cores, so it needs a machine for each site. One region of 15 comes first, to try the meters.
+2. Does the loss of a site follow the CPU that its host takes? Only many machines give a spread of that.
+3. Does the tenth of the join rush still fail when its crowds have machines of their own, and in which step: the sale, the routing, the handshake or the first base layer?
+4. Does a region drift in an hour of real films, churn and faults? That needs one machine that nothing else uses for an hour.

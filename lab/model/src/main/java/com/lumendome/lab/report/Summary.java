@@ -160,7 +160,8 @@ record Summary(Report report) {
     TraceTally.Figures traces = report.traces();
     if (traces != null) {
       text.append(cell("  Of %,d trace chunks", traces.chunks()));
-      text.append(cell(", %.2f%% were saved.\n", 100 * traces.savedShare()));
+      text.append(cell(", %.2f%% were saved", 100 * traces.savedShare()));
+      text.append(", after ").append(ms(traces.saveMs())).append('\n');
     }
     if (report.overload() != null && report.overload() > 0) {
       text.append(cell("  Overload: %,d viewers were admitted past a limit.\n", report.overload()));

@@ -7,13 +7,19 @@ import org.jspecify.annotations.Nullable;
 public final class TraceTally {
   private long chunks;
   private long saved;
+  private Distribution saveUs = new Distribution();
 
   /**
    * The figures of a run.
    *
    * @param chunks those that players recorded
+   * @param saveMs from a saved chunk's first upload until its receipt
    */
-  public record Figures(long chunks, double savedShare) {}
+  public record Figures(long chunks, double savedShare, @Nullable Percentiles saveMs) {}
+
+  public void savedAfter(long waitUs) {
+    saveUs.recordUs(waitUs);
+  }
 
   public void left(long savedChunks, long unsavedChunks) {
     chunks += savedChunks + unsavedChunks;
@@ -22,9 +28,10 @@ public final class TraceTally {
 
   void add(TraceTally other) {
     left(other.saved, other.chunks - other.saved);
+    saveUs.add(other.saveUs);
   }
 
   @Nullable Figures figures() {
-    return chunks == 0 ? null : new Figures(chunks, Decimals.rounded((double) saved / chunks, 4));
+    return chunks == 0 ? null : new Figures(chunks, Decimals.rounded((double) saved / chunks, 4), saveUs.inMs());
   }
 }

@@ -8,6 +8,7 @@ import com.lumendome.lab.report.Report;
 import com.lumendome.lab.report.Reports;
 import com.lumendome.lab.report.Scores;
 import com.lumendome.lab.report.SiteTally;
+import com.lumendome.lab.report.TraceTally;
 import com.lumendome.lab.scenario.Fault;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
@@ -19,6 +20,7 @@ import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Upload;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,18 @@ class TimersTest {
     assertThat(report.regrantMs().max()).isEqualTo(40);
     assertThat(report.regrantPartsMs())
         .isEqualTo(new SiteTally.RegrantParts(all(7 + 11), all(40 - 18), all(60), 0));
+  }
+
+  @Test
+  void aChunkIsTimedFromItsFirstUpload() {
+    SaveTimer saves = new SaveTimer(scores.traces());
+    saves.sent(0, new Upload(new byte[] {1}), 1_000);
+    saves.sent(0, new Upload(new byte[] {2}), 2_000);
+    saves.sent(1, new Upload(new byte[] {1}), 5_000);
+    saves.saved(Digest.of(new byte[] {1}), 8_000);
+    scores.traces().left(1, 1);
+
+    assertThat(Reports.of(scores).traces()).isEqualTo(new TraceTally.Figures(2, 0.5, all(7)));
   }
 
   private static Percentiles all(double ms) {
