@@ -1,4 +1,4 @@
-# An hour of churn and faults in one region. About 150 viewers are there at a time, caches evict
+# An hour of churn and faults in one region. About 450 viewers are there at a time, caches evict
 # throughout, and something fails every 200 s. One node of each kind never does, so that a leak can show.
 # It is at real size, so a film can be played: add 'video: FILM' to 'generate'.
 name: soak-faults
@@ -7,8 +7,8 @@ duration_s: 3600
 routed: true
 cache: {memory_mb: 300, disk_mb: 600}
 generate:
-  site_viewers: [1500, 1000, 800, 650, 550]
-  site_link_mbps: [250]
+  site_viewers: [4500, 3000, 2400, 1950, 1650]
+  site_link_mbps: [750]
   regions: 1
   fill_mbps: 2000
   shows: 4

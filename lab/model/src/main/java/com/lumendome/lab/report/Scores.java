@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 
 /**
@@ -27,6 +28,7 @@ public final class Scores {
   private List<Move> flights = new ArrayList<>();
   private List<ViewerFigures> viewers = new ArrayList<>();
   private TraceTally traces = new TraceTally();
+  private Distribution saleUs = new Distribution();
   private long dials;
 
   /** Adds up the scores that every process wrote into a run's folder. */
@@ -101,6 +103,15 @@ public final class Scores {
     dials++;
   }
 
+  /** A viewer has its ticket, so long after it joined. */
+  public void sold(long waitUs) {
+    saleUs.recordUs(waitUs);
+  }
+
+  @Nullable Percentiles sales() {
+    return saleUs.inMs();
+  }
+
   public void add(Scores other) {
     other.sites.forEach((id, tally) -> site(id).add(tally));
     other.showings.forEach((show, tally) -> showing(show).add(tally));
@@ -110,6 +121,7 @@ public final class Scores {
     moves.addAll(other.moves);
     flights.addAll(other.flights);
     viewers.addAll(other.viewers);
+    saleUs.add(other.saleUs);
     dials += other.dials;
   }
 

@@ -110,6 +110,9 @@ record Summary(Report report) {
 
   private String waits() {
     StringBuilder text = new StringBuilder();
+    if (report.saleMs() != null) {
+      text.append("  Ticket in hand: ").append(ms(report.saleMs())).append('\n');
+    }
     SiteTally.Ready ready = report.readyMs();
     if (ready != null) {
       text.append("  Ready to play (p50 / p99 / max): ");

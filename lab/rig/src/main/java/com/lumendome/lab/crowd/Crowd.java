@@ -294,7 +294,7 @@ public final class Crowd {
         }
         sections.add(new Section(loops.next(), casting, own, dialer, sources, known, clockUs));
         if (scenario.backend().ticketUs().isPresent()) {
-          sections.getLast().buyAt(role -> buy(role, storefront));
+          sections.getLast().buyAt(role -> buy(role, storefront), stage.scores()::sold);
         }
       }
       roles.clear(); // so that a viewer's predictor and trace are freed when it leaves

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
@@ -61,6 +62,7 @@ final class Section {
 
   private Function<ViewerScript, CompletableFuture<ViewerScript>> boxOffice =
       CompletableFuture::completedFuture;
+  private LongConsumer saleWaits = _ -> {};
   private int buying;
   private int gaveUp;
   private long rejected;
@@ -165,8 +167,13 @@ final class Section {
     }
   }
 
-  /** Call it before {@link #play}. Each viewer then gets its ticket there as it joins. */
-  void buyAt(Function<ViewerScript, CompletableFuture<ViewerScript>> office) {
+  /**
+   * Call it before {@link #play}. Each viewer then gets its ticket there as it joins.
+   *
+   * @param waitsUs hears, on this section's thread, how long each sale took
+   */
+  void buyAt(Function<ViewerScript, CompletableFuture<ViewerScript>> office, LongConsumer waitsUs) {
+    saleWaits = waitsUs;
     boxOffice = office;
   }
 
@@ -181,6 +188,7 @@ final class Section {
         sale.whenCompleteAsync(
             (_, _) -> {
               buying--;
+              saleWaits.accept(clockUs.getAsLong() - role.viewer().joinUs());
               guarded(() -> join(sale.join()));
             },
             loop);
