@@ -132,6 +132,7 @@ final class Storefront implements AutoCloseable {
       TicketOffice.Issued issued =
           ask(
               "tickets to '" + title + "'",
+              batch.getFirst().hashCode(),
               origin ->
                   client.post(origin, TicketOffice.ISSUE_PATH, order, TicketOffice.Issued.class));
       show = issued.show();
@@ -173,11 +174,16 @@ final class Storefront implements AutoCloseable {
   }
 
   private <T> T ask(String what, Call<T> call) throws IOException {
+    return ask(what, 0, call);
+  }
+
+  /** Begins at the origin that {@code turn} picks, so that a rush of orders is spread over all. */
+  private <T> T ask(String what, int turn, Call<T> call) throws IOException {
     List<String> causes = new ArrayList<>();
     boolean unknown = false;
-    for (Member origin : origins) {
+    for (int i = 0; i < origins.size(); i++) {
       try {
-        return call.to(origin.id());
+        return call.to(origins.get(Math.floorMod(turn + i, origins.size())).id());
       } catch (IOException | HttpError e) {
         unknown |= e instanceof HttpError refusal && refusal.status() == 404;
         causes.add(String.valueOf(e.getMessage()));
