@@ -89,6 +89,12 @@ public final class Crowd {
   /** With 700, a firework makes a thread 100 ms late. See journal/cheaper-crowd.md. */
   private static final int VIEWERS_A_THREAD = 200;
 
+  /** Half of what fills a thread. See journal/where-the-time-goes.md. */
+  private static final double MBPS_A_THREAD = 3_000;
+
+  /** What a viewer takes of a site that has room. */
+  private static final double MOST_MBPS_A_VIEWER = 50;
+
   /** One that replays its bids has no player to run in a firework. */
   private static final int TAPED_VIEWERS_A_THREAD = 600;
 
@@ -223,7 +229,15 @@ public final class Crowd {
             : all * 2 / 3 / crowdsOnMachine;
     int weight = packets ? PacketPaths.VIEWER_WEIGHT : 1;
     int each = taped ? TAPED_VIEWERS_A_THREAD : VIEWERS_A_THREAD;
-    return Math.clamp(cores, 1, Math.ceilDiv(scenario.peakViewers() * weight, part.of() * each));
+    int forViewers = Math.ceilDiv(scenario.peakViewers() * weight, part.of() * each);
+    int forBytes = (int) Math.ceil(mostMbps(scenario) / part.of() / MBPS_A_THREAD);
+    return Math.clamp(cores, 1, Math.max(forViewers, forBytes));
+  }
+
+  private static double mostMbps(Scenario scenario) {
+    return Math.min(
+        scenario.sites().stream().mapToDouble(scenario::scaledMbps).sum(),
+        scenario.peakViewers() * MOST_MBPS_A_VIEWER * scenario.byteScale());
   }
 
   /** Unless it {@code mayPause}, which shows as late tiles, the collector is concurrent. */
