@@ -1,6 +1,6 @@
 # peak.yaml at real size, for a machine of 8 cores at each site. Viewers are neither routed nor steered,
 # so a crowd on its site's machine puts no bytes on the machines' network until it fails over.
-# Those who watch on demand buy their tickets as they join.
+# Those who watch on demand buy their tickets as they join, and the sites have mirrored every base layer.
 name: peak-whole
 seed: 4401
 duration_s: 35
@@ -9,7 +9,7 @@ ticket_us: 100
 bucket_servers: 2
 registrar_groups: 2
 trace_groups: 2
-cache: {memory_mb: 2048, disk_mb: 30000000, warm: true}
+cache: {memory_mb: 2048, disk_mb: 30000000, warm: true, mirrored: true}
 generate:
   viewers: 40000
   sites: 120

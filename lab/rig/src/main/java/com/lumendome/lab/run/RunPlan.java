@@ -6,6 +6,7 @@ import com.lumendome.lab.report.OriginLoad;
 import com.lumendome.lab.report.RunFacts;
 import com.lumendome.lab.run.disk.ThrottledDisk;
 import com.lumendome.lab.scenario.Fault;
+import com.lumendome.lab.run.shows.WarmDisks;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.scenario.TraceReview;
@@ -38,9 +39,12 @@ public record RunPlan(
     new Policies(policyJars).forRun(policy);
     Scenario scenario = TraceReview.checked(ScenarioReader.read(scenarioFile)).steered(steering);
     ThrottledDisk.refuseIfLeftOut(scenario.faults());
-    if (scenario.backend().cache().mirrored()) {
+    if (scenario.backend().cache().kept()) {
+      throw new BadInputException("'cache.kept' is only simulated");
+    }
+    if (scenario.backend().cache().mirrored() && !WarmDisks.areNeededFor(scenario)) {
       throw new BadInputException(
-          "'cache.mirrored' is only simulated; real sites mirror by themselves from their second minute on");
+          "in a real run 'cache.mirrored' needs 'warm' and a pooled catalogue; otherwise sites mirror by themselves from their second minute on");
     }
     return scenario;
   }

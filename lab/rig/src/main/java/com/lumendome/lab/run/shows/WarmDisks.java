@@ -25,10 +25,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
@@ -38,7 +37,9 @@ import java.util.stream.IntStream;
  * links. An edge finds ordinary extents, and counts every one of them.
  */
 public final class WarmDisks {
-  private static final List<String> LAYERS = List.of(".base", ".sharp");
+  private static final String BASE = ".base";
+  private static final String SHARP = ".sharp";
+  private static final List<String> LAYERS = List.of(BASE, SHARP);
 
   /** A file of ext4 may have 65,000 names. */
   private static final int MOST_LINKS = 60_000;
@@ -47,7 +48,12 @@ public final class WarmDisks {
   private static final String COMMON = "warm shows";
 
   private record Stretch(
-      CacheFolder cache, ShowFolder origin, Digest show, int number, List<Digest> indexes) {
+      CacheFolder cache,
+      ShowFolder origin,
+      Digest show,
+      int number,
+      List<Digest> indexes,
+      List<String> layers) {
     Path file(String layer) {
       return cache.root().resolve(show.toString()).resolve(number + layer);
     }
@@ -71,28 +77,34 @@ public final class WarmDisks {
     if (!areNeededFor(scenario)) {
       return;
     }
-    Map<List<Digest>, List<Stretch>> alike = new HashMap<>();
+    List<Stretch> stretches = new ArrayList<>();
     CacheFolder common = new CacheFolder(cluster.settings().data().resolve(COMMON));
     for (Member node : nodes) {
       CacheFolder own = new CacheFolder(cluster.dataFolder(node.id()).resolve("cache"));
       if (node.role() == Role.EDGE && !Files.exists(own.root())) {
         CacheFolder cache = mayShare(cluster.site(node.id()), scenario) ? common : own;
-        for (Scenario.Show show : showsAt(node.id(), scenario)) {
+        List<Scenario.Show> whole = showsAt(node.id(), scenario);
+        for (Scenario.Show show : whole) {
           Path published = shows.get(scenario, show, steps);
           Path laid = cache.root().resolve(published.getFileName());
           if (!Files.exists(laid)) {
-            for (Stretch stretch : begin(cache, new ShowFolder(published))) {
-              alike.computeIfAbsent(stretch.indexes, _ -> new ArrayList<>()).add(stretch);
-            }
+            stretches.addAll(begin(cache, new ShowFolder(published), LAYERS));
           }
           if (cache.equals(common)) {
             Files.createSymbolicLink(
                 Files.createDirectories(own.root()).resolve(laid.getFileName()), laid);
           }
         }
+        for (Scenario.Show show : scenario.shows()) {
+          if (scenario.backend().cache().mirrored() && !whole.contains(show)) {
+            ShowFolder published = new ShowFolder(shows.get(scenario, show, steps));
+            stretches.addAll(begin(own, published, List.of(BASE)));
+          }
+        }
       }
     }
-    List<List<Stretch>> groups = List.copyOf(alike.values());
+    List<List<Stretch>> groups =
+        List.copyOf(stretches.stream().collect(Collectors.groupingBy(Stretch::indexes)).values());
     if (!groups.isEmpty()) {
       steps.accept("Warming the sites' disks");
       EachSegment.map(
@@ -125,7 +137,8 @@ public final class WarmDisks {
   }
 
   /** Writes the show's own files, and lists its stretches. */
-  private static List<Stretch> begin(CacheFolder cache, ShowFolder origin) throws IOException {
+  private static List<Stretch> begin(CacheFolder cache, ShowFolder origin, List<String> layers)
+      throws IOException {
     Catalog catalog = origin.readCatalog();
     cache.write(catalog);
     Digest show = catalog.manifest().id();
@@ -135,7 +148,7 @@ public final class WarmDisks {
             .gather(Gatherers.windowFixed(ExtentName.SEGMENTS))
             .toList();
     return IntStream.range(0, indexes.size())
-        .mapToObj(number -> new Stretch(cache, origin, show, number, indexes.get(number)))
+        .mapToObj(number -> new Stretch(cache, origin, show, number, indexes.get(number), layers))
         .toList();
   }
 
@@ -144,9 +157,14 @@ public final class WarmDisks {
       if (i % MOST_LINKS == 0) {
         write(alike.get(i));
       } else {
-        for (String layer : LAYERS) {
+        for (String layer : alike.get(i).layers) {
           Files.createLink(alike.get(i).file(layer), alike.get(i - i % MOST_LINKS).file(layer));
         }
+      }
+    }
+    for (int i = 0; i < alike.size(); i += MOST_LINKS) {
+      if (!alike.get(i).layers.contains(SHARP)) {
+        Files.delete(alike.get(i).file(SHARP));
       }
     }
   }
