@@ -32,6 +32,8 @@ public final class TraceTally {
   }
 
   @Nullable Figures figures() {
-    return chunks == 0 ? null : new Figures(chunks, Decimals.rounded((double) saved / chunks, 4), saveUs.inMs());
+    return chunks == 0
+        ? null
+        : new Figures(chunks, Decimals.rounded((double) saved / chunks, 4), saveUs.inMs());
   }
 }
