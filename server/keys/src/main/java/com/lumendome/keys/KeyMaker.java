@@ -114,6 +114,9 @@ public final class KeyMaker {
 
   /** As {@link #replaceToken}, but earlier ones work until {@link #retireTokens}. */
   public Path addToken(Privilege privilege) throws IOException {
+    if (privilege == Privilege.OPERATOR && Files.exists(keys.tokenFile(privilege))) {
+      writePrivate(Keys.KEPT_TOKEN, keys.tokenToSend(privilege) + "\n");
+    }
     String token = newToken();
     writePublic(
         privilege.digestsFile(),
@@ -224,6 +227,9 @@ public final class KeyMaker {
 
   private void writeDigest(Privilege privilege, String token) throws IOException {
     writePublic(privilege.digestsFile(), Digest.of(token.getBytes(UTF_8)) + "\n");
+    if (privilege == Privilege.OPERATOR) {
+      Files.deleteIfExists(keys.folder().resolve(Keys.KEPT_TOKEN));
+    }
   }
 
   private void writePublic(String name, String text) throws IOException {

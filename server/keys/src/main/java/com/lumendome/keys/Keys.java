@@ -1,5 +1,7 @@
 package com.lumendome.keys;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.media.BadInputException;
@@ -51,6 +53,7 @@ public record Keys(Path folder) {
   static final String RETIRED_TICKET_KEYS = "origin/retired-ticket-keys.json";
 
   static final String AUTHORITY_KEY = "operator/ca-key.pem";
+  static final String KEPT_TOKEN = "operator/kept-token";
 
   public static final String STORE_KEY = "origin/s3.json";
 
@@ -136,6 +139,18 @@ public record Keys(Path folder) {
       throw new BadInputException(file + ": no such file; copy it here from the operator's keys");
     }
     return read(file, Keys::filled);
+  }
+
+  /**
+   * What a command sends. While a rotation keeps the operator's old credential it is that one,
+   * since a node may not have heard of the new.
+   */
+  public String tokenToSend(Privilege needed) {
+    return Optional.of(folder.resolve(KEPT_TOKEN))
+        .filter(Files::exists)
+        .map(file -> read(file, String::strip))
+        .filter(it -> tokenDigests(Privilege.OPERATOR).contains(Digest.of(it.getBytes(UTF_8))))
+        .orElseGet(() -> tokenFor(needed));
   }
 
   /** This very credential, if it is here. */

@@ -150,6 +150,14 @@ class RollOutTest {
       awaitStatus(0, "9 of 9");
       assertThat(nodes.getFirst().membership().privilegeOf(old)).isEmpty();
       assertThat(nodes.getFirst().membership().privilegeOf(fresh)).isPresent();
+
+      InProcess.lumen(file, 0, "keys rotate-operator", "--keep-old");
+      InProcess.lumen(file, 0, "keys rotate-operator", "--keep-old");
+      awaitStatus(3, "9 of 9", "this keys folder lists: origin1.");
+      InProcess.lumen(file, 0, "keys retire-operator");
+      awaitStatus(3, "8 of 9", "UNKNOWN", "copy the keys");
+      copyKeys.run();
+      awaitStatus(0, "9 of 9");
     } finally {
       nodes.forEach(Node::close);
     }

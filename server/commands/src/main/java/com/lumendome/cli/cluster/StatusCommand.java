@@ -126,6 +126,10 @@ public final class StatusCommand implements Callable<Integer> {
         }
       }
     }
+    if (answers.stream().anyMatch(NodePoll.Answer::refusesCredential)) {
+      return "The control log cannot be asked, since nodes refuse this credential. If it is new,"
+          + " run 'lumen keys export', and copy the keys to them.";
+    }
     return "The control log has no leader, so nothing can be sold, revoked or published.";
   }
 
@@ -183,8 +187,8 @@ public final class StatusCommand implements Callable<Integer> {
       NodeStatus status = answer.value();
       String role = answer.node().role().command();
       if (status == null) {
-        table.row(
-            answer.node().id(), role, "DOWN", "-", "-", "-", String.valueOf(answer.failure()));
+        String state = answer.refusesCredential() ? "UNKNOWN" : "DOWN";
+        table.row(answer.node().id(), role, state, "-", "-", "-", String.valueOf(answer.failure()));
       } else {
         String state = status.problem() == null ? "ready" : "NOT READY";
         table.row(

@@ -19,8 +19,13 @@ public final class NodePoll {
     T ask(String node) throws IOException, InterruptedException;
   }
 
-  /** A node's answer, or why there is none. */
-  public record Answer<T>(Member node, @Nullable T value, @Nullable String failure) {}
+  /**
+   * A node's answer, or why there is none.
+   *
+   * @param refusesCredential the node runs, and does not take the caller's
+   */
+  public record Answer<T>(
+      Member node, @Nullable T value, @Nullable String failure, boolean refusesCredential) {}
 
   private NodePoll() {}
 
@@ -32,12 +37,13 @@ public final class NodePoll {
 
   private static <T> Answer<T> answer(Member node, Question<T> question) {
     try {
-      return new Answer<>(node, question.ask(node.id()), null);
+      return new Answer<>(node, question.ask(node.id()), null, false);
     } catch (IOException | HttpError e) {
-      return new Answer<>(node, null, e.getMessage());
+      return new Answer<>(
+          node, null, e.getMessage(), e instanceof HttpError it && it.status() == 401);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      return new Answer<>(node, null, "interrupted");
+      return new Answer<>(node, null, "interrupted", false);
     }
   }
 

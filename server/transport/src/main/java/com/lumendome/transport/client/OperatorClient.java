@@ -67,7 +67,7 @@ public final class OperatorClient implements AutoCloseable {
   public OperatorClient(ClusterFile cluster, Privilege needed, Duration timeout) {
     this(
         cluster,
-        new Keys(cluster.settings().keys()).tokenFor(needed),
+        new Keys(cluster.settings().keys()).tokenToSend(needed),
         new Keys(cluster.settings().keys()).authorities(),
         timeout);
   }
