@@ -266,6 +266,7 @@ components:
         end: {type: string}
         cause: {type: [string, "null"]}
         piece: {type: string}
+        mark: {type: string}
         came: {type: integer}
         trouble: {type: object}
     Plays:

@@ -13,3 +13,13 @@
 **Cost.** A new optional field. Lines that version 0.4 wrote are not marked, and stay apart.
 
 **Test.** `ViewingsTest.connectionsThatEndBeforeAReportAreListedWithTheirViewing`.
+
+## Again, after a return home
+
+**Found by** a model tester, once: a site was killed and came back, and at the film's end the sitting had a second, empty viewing.
+
+**Cause,** by reading. A player that goes back home calls itself a newcomer, so its piece was `first`, which fits only a viewing that is heard of later. A site that has just restarted is often short of CPU, and a player then reports only every 30 s. So a viewer who closed the page in that time, or was listed in it, had two viewings. A steered move did the same.
+
+**Fix.** The rejected plan was nearly right. A hello's *counter* ends in 24 bits of the viewing's number, by which a player knows its own connections. A piece now keeps those as its `mark`, and joins the viewing that has them, whenever that was. Pieces of a player that never reported join each other. The rule by time stays for stored lines and other clients.
+
+**Tests.** `ViewingsTest.aPlayerThatHasGoneBackHomeAndNotReportedThereIsOneViewing`, and the two after it.

@@ -29,6 +29,9 @@ public record Hello(
   /** The largest integer that a browser holds exactly. */
   public static final long MAX_COUNTER = (1L << 53) - 1;
 
+  /** A player's counters all leave the remainder that its viewing's number leaves by this. */
+  public static final long MARKS = 1 << 24;
+
   /** How badly the viewer needs a place, which decides how full a site may be to admit it. */
   public enum Need {
     NEWCOMER,

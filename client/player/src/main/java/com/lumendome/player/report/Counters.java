@@ -1,18 +1,17 @@
 package com.lumendome.player.report;
 
 import static com.lumendome.media.Numbers.clamp;
+import static com.lumendome.protocol.Hello.MARKS;
 
 import com.lumendome.protocol.Hello;
 import java.util.function.LongSupplier;
 
 /**
  * Numbers the player's hellos, and tells its own from those of another player of the viewer. The
- * high bits count, and the low ones are the sitting's mark.
+ * high bits count, and the low ones are the sitting's mark. Two players share a mark once in 16
+ * million, and then take turns until one is closed.
  */
 public final class Counters {
-  /** Two players share a mark once in 16 million, and then take turns until one is closed. */
-  private static final long MARKS = 1 << 24;
-
   /** A rival's count rises with each dial, and must not catch up before it has been told. */
   private static final long LEAD = 64;
 

@@ -309,6 +309,7 @@ class WholeFilmTest {
             null,
             null,
             null,
+            null,
             List.of(),
             null,
             null,

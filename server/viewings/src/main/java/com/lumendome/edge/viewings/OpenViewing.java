@@ -36,6 +36,7 @@ final class OpenViewing {
   private Stretch unreported = Stretch.NOTHING;
 
   private @Nullable String piece;
+  private @Nullable String mark;
   private int number;
   private boolean started;
   private long startedMs;
@@ -119,12 +120,14 @@ final class OpenViewing {
   void markAsPiece(Hello hello) {
     if (ending == Ending.REFUSED) {
       piece = hello.need() == Hello.Need.NEWCOMER ? ViewingRecord.FIRST : ViewingRecord.LATER;
+      mark = hello.counter() < Hello.MARKS ? null : "%06x".formatted(hello.counter() % Hello.MARKS);
     }
   }
 
   /** Comes before an estimate for a player that does not report. */
   void markAsWhole() {
     piece = null;
+    mark = null;
   }
 
   /** The one call that needs no lock. */
@@ -205,6 +208,7 @@ final class OpenViewing {
         ending.word(),
         cause,
         piece,
+        mark,
         cameMs,
         bytes,
         stalls.list(),

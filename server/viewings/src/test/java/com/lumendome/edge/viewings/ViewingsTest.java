@@ -52,6 +52,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewingsTest {
@@ -413,6 +414,56 @@ class ViewingsTest {
     assertThat(ViewingPieces.join(lines)).as("with another player's").hasSize(2);
   }
 
+  /** A site that has just restarted is short of CPU, and so gets no report for 30 s. */
+  @ParameterizedTest
+  @CsvSource({"0, true, disconnected", "3000, true, disconnected", "8000, false, watching"})
+  void aPlayerThatHasGoneBackHomeAndNotReportedThereIsOneViewing(
+      int playedMs, boolean closes, String end) {
+    ViewingTap away = reporter("ann");
+    away.received(report(1, false, experience(5_000, 0, 0), Experience.NONE));
+    nowUs += 1_000_000;
+    Viewings home = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    ViewingTap back = connect(home, 42, 5_000);
+    nowUs += 100_000;
+    away.received(new ViewerMessage.Rest());
+    nowUs += playedMs * 1_000L;
+    back.received(bid(new Playhead(0, 5_000 + playedMs, 0, 20)));
+    if (closes) {
+      nowUs += 100_000;
+      back.closed();
+    }
+
+    List<ViewingRecord> lines = new ArrayList<>(site.takeAll());
+    lines.addAll(home.records());
+    assertThat(ViewingPieces.join(lines))
+        .extracting("sid", "site", "playedMs", "end")
+        .containsExactly(tuple("000000000000002a", "s2", 5_000 + playedMs, end));
+  }
+
+  @Test
+  void aConnectionAfterTheLastReportLeavesItsViewingFinished() {
+    reporter("ann")
+        .received(new Report(42, 1, 0, true, true, experience(5_000, 0, 0), Experience.NONE));
+    List<ViewingRecord> lines = new ArrayList<>(site.takeAll());
+    nowUs += 1_000_000;
+    connect(site, 42, 5_000).closed();
+    lines.addAll(site.takeAll());
+
+    assertThat(ViewingPieces.join(lines)).extracting("end").containsExactly("finished");
+  }
+
+  @Test
+  void playersThatNeverReportAreAViewingEachHoweverOftenTheyConnect() {
+    List<ViewingRecord> lines = new ArrayList<>();
+    for (long viewing : new long[] {42, 42, 43}) {
+      nowUs += 1_000_000;
+      connect(site, viewing, 0).closed();
+      lines.addAll(site.takeAll());
+    }
+
+    assertThat(ViewingPieces.join(lines)).extracting("mark").containsExactly("00002a", "00002b");
+  }
+
   @Test
   void aReportWhoseConfirmationIsLostWithItsSiteCountsOnce() {
     assertCountsAfterAMove(
@@ -674,6 +725,15 @@ class ViewingsTest {
   private ViewingTap reporter(String viewer) {
     ViewingTap tap = site.tap(viewer, SHOW, hello(Set.of(Ability.REPORT)));
     tap.received(bid(START));
+    return tap;
+  }
+
+  /** As a player does that is free to choose its site. */
+  private static ViewingTap connect(Viewings at, long viewing, int positionMs) {
+    Playhead playhead = new Playhead(0, positionMs, 0, 20);
+    Hello hello = new Hello(3 * Hello.MARKS + viewing, 1, Hello.Need.NEWCOMER, 10, playhead, LINK);
+    ViewingTap tap = at.tap("ann", SHOW, hello.and(Ability.REPORT));
+    tap.received(bid(playhead));
     return tap;
   }
 

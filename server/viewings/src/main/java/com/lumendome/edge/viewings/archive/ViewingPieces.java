@@ -6,14 +6,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
- * Joins to its viewing each {@link ViewingRecord#piece}. Only a report names a viewing, so a site
- * cannot tell whose a connection was that ended before one.
+ * Joins to its viewing each {@link ViewingRecord#piece}. Only a report names a viewing in full.
+ * A connection that ended before one goes by the mark in its hello, or else by its time.
  */
 public final class ViewingPieces {
-  /** A viewing's start is reckoned from a report, which may have been held up on its way. */
-  private static final long SLACK_MS = 2_000;
+  /** A report may have been held up on its way, and a player that moves is briefly at two sites. */
+  static final long SLACK_MS = 2_000;
 
   /** A player that has lost its site finds another within this time, or its viewer gives up. */
   static final long GAP_MS = 120_000;
@@ -37,12 +38,9 @@ public final class ViewingPieces {
   private static List<ViewingRecord> joinOwn(List<ViewingRecord> sorted) {
     List<ViewingRecord> joined = new ArrayList<>(sorted);
     joined.removeIf(it -> it.piece() != null);
-    int wholes = joined.size();
     for (ViewingRecord piece : sorted.stream().filter(it -> it.piece() != null).toList()) {
-      int at = wholes - 1;
-      while (at >= 0 && !fits(piece, joined.get(at))) {
-        at--;
-      }
+      int at = last(joined, viewing -> isMarkedFor(piece, viewing));
+      at = at >= 0 ? at : last(joined, viewing -> fallsIn(piece, viewing));
       if (at < 0) {
         joined.add(piece);
       } else {
@@ -52,10 +50,21 @@ public final class ViewingPieces {
     return joined;
   }
 
-  private static boolean fits(ViewingRecord piece, ViewingRecord viewing) {
-    boolean goesOn =
-        ViewingRecord.LATER.equals(piece.piece())
-            && !List.of(Ending.LEFT.word(), Ending.FINISHED.word()).contains(viewing.end());
+  private static int last(List<ViewingRecord> viewings, Predicate<ViewingRecord> wanted) {
+    int at = viewings.size() - 1;
+    while (at >= 0 && !wanted.test(viewings.get(at))) {
+      at--;
+    }
+    return at;
+  }
+
+  private static boolean isMarkedFor(ViewingRecord piece, ViewingRecord viewing) {
+    String name = viewing.sid() == null ? viewing.mark() : viewing.sid();
+    return piece.mark() != null && name != null && name.endsWith(piece.mark());
+  }
+
+  private static boolean fallsIn(ViewingRecord piece, ViewingRecord viewing) {
+    boolean goesOn = ViewingRecord.LATER.equals(piece.piece()) && !viewing.wasLeft();
     return viewing.sid() != null
         && piece.started() >= viewing.started() - SLACK_MS
         && piece.started() <= viewing.ts() + (goesOn ? GAP_MS : 0);

@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param cause what the site told the player, if it ended the connection
  * @param piece null unless a player that reports was gone before its first report here. It is then
  *     {@link #FIRST} if the player came as a newcomer, or else {@link #LATER}
+ * @param mark of a piece, the last six digits of its viewing's {@code sid}, if the hello had them.
+ *     It is absent before release 0.7.0
  * @param came when this site began the line. It and the rest are absent before release 0.6.0
  * @param bytes of the messages that this site has sent the viewer since then
  * @param stalls those that this site has heard of
@@ -67,6 +69,7 @@ public record ViewingRecord(
     String end,
     @Nullable String cause,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String piece,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String mark,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long came,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long bytes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
@@ -113,7 +116,7 @@ public record ViewingRecord(
   private ViewingRecord with(String newTitle, String newEnd) {
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
-        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, came, bytes, stalls, trouble,
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, mark, came, bytes, stalls, trouble,
         sold, blurredMs, played, order, country);
   }
 
@@ -148,6 +151,7 @@ public record ViewingRecord(
         end,
         cause,
         piece,
+        mark,
         came,
         bytesOf(lines),
         StallHistory.of(lines, this, troubles),
@@ -168,10 +172,15 @@ public record ViewingRecord(
         .orElse(null);
   }
 
+  /** Whether the viewer has said that it goes, or has gone at the show's end. */
+  boolean wasLeft() {
+    return end.equals(Ending.LEFT.word()) || end.equals(Ending.FINISHED.word());
+  }
+
   /** With a piece of the same viewing. The reports hold all that went before the last of them. */
   ViewingRecord with(ViewingRecord part) {
-    boolean follows = part.started >= ts;
-    ViewingRecord last = follows ? part : this;
+    boolean follows = part.ts >= ts && part.started >= ts - ViewingPieces.SLACK_MS;
+    ViewingRecord last = follows && (part.playedMs > 0 || !wasLeft()) ? part : this;
     ViewingTally tally = tallyOf(List.of(this, part));
     int playedInAll =
         Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
@@ -198,6 +207,7 @@ public record ViewingRecord(
         last.end,
         last.cause,
         null,
+        sid == null ? mark : null,
         came,
         bytesOf(List.of(this, part)),
         stalls,

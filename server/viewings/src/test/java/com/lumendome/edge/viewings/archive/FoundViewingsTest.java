@@ -78,6 +78,7 @@ class FoundViewingsTest {
         "left",
         null,
         null,
+        null,
         ts - 1_000_000,
         bytes,
         List.of(),
