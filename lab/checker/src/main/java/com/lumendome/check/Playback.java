@@ -52,6 +52,9 @@ final class Playback {
   /** When position 0 is due, for a viewer of a showing. */
   private OptionalLong showingUs = OptionalLong.empty();
 
+  /** Where the player has gone back to for its showing, until its first frame. */
+  private long placedUs = FOREVER;
+
   private Entry entry = new Entry(0, 0);
   private int onScreen = -1;
   private boolean paused;
@@ -94,6 +97,22 @@ final class Playback {
     dueUs = Math.min(dueUs, Math.max(startUs + nextPositionUs, entry.atUs + SEEK_US));
   }
 
+  /** A place that the showing has already passed counts for nothing. */
+  void place(long nowUs, long positionUs) {
+    if (nowUs <= showingUs.orElseThrow() + positionUs + IN_STEP_US) {
+      placedUs = positionUs;
+    }
+  }
+
+  /** A first frame short of the opened position is owed as much sooner, so its wait is a stall. */
+  private void beginAtPlace(long startUs, long positionUs) {
+    if (positionUs >= placedUs && positionUs < nextPositionUs) {
+      nextPositionUs = Math.max(placedUs, positionUs - positionUs % SEGMENT_US);
+      dueUs = Math.min(dueUs, startUs + nextPositionUs);
+    }
+    placedUs = FOREVER;
+  }
+
   /**
    * How long a frame may be awaited. A showing's first is drawn only once every viewer should have
    * begun, and its position then tells when the playhead did.
@@ -104,6 +123,7 @@ final class Playback {
 
   void play(long nowUs, int segment, long positionUs, long digest) {
     advance(nowUs);
+    showingUs.ifPresent(startUs -> beginAtPlace(startUs, positionUs));
     showingUs.ifPresent(startUs -> allowCatchingUp(startUs, nowUs, positionUs));
     if (show.hasBase(segment, digest)) {
       findings.kept(TILE_BYTES);

@@ -76,7 +76,7 @@ final class PlayerJudge {
       }
       long nowUs = in.number();
       switch (word) {
-        case START, SHOWING, PLAY, SHOW, PAUSE, UNPAUSE, SEEK, LEAVE ->
+        case START, SHOWING, PLACE, PLAY, SHOW, PAUSE, UNPAUSE, SEEK, LEAVE ->
             readPlayback(word, nowUs, in);
         default -> readNetwork(word, nowUs, in);
       }
@@ -119,11 +119,15 @@ final class PlayerJudge {
     if (word == Word.SHOWING && lastPlayback != Word.START) {
       throw in.error("'showing' comes once, as the next playback line after 'start'");
     }
+    if (word == Word.PLACE && lastPlayback != Word.SHOWING) {
+      throw in.error("'place' comes once, as the next playback line after 'showing'");
+    }
     lastPlayback = word;
     playbackUs = nowUs;
     switch (word) {
       case START -> playback.start(nowUs, in.number(), position(in));
       case SHOWING -> playback.showing(in.number());
+      case PLACE -> playback.place(nowUs, position(in));
       case PLAY -> playback.play(nowUs, in.count(), position(in), in.digest());
       case SHOW -> playback.show(in.count(), in.count(), in.count(), in.digest());
       case PAUSE -> playback.pause(nowUs);

@@ -22,6 +22,7 @@ public enum Word {
   STORES,
   START,
   SHOWING,
+  PLACE,
   PLAY,
   SHOW,
   PAUSE,

@@ -191,6 +191,11 @@ public final class JudgedViewer implements Sockets, Dialer.Connection {
       }
 
       @Override
+      public void placed(long positionUs, long nowUs) {
+        all.placed(positionUs, nowUs);
+      }
+
+      @Override
       public void left(long leftUs) {
         all.left(leftUs);
       }

@@ -46,6 +46,9 @@ public interface PlayerObserver {
    */
   default void displayed(@Nullable Frame frame, Gaze gaze, long nowUs) {}
 
+  /** Before its first frame, the player has gone back from where it was opened, for a showing. */
+  default void placed(long positionUs, long nowUs) {}
+
   default void paused(boolean paused, long nowUs) {}
 
   /** The last call. It names when the viewer stopped watching, which may be a moment ago. */

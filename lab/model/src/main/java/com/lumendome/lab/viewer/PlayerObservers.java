@@ -141,6 +141,11 @@ final class PlayerObservers implements PlayerObserver {
   }
 
   @Override
+  public void placed(long positionUs, long nowUs) {
+    all.forEach(witness -> witness.placed(positionUs, nowUs));
+  }
+
+  @Override
   public void paused(boolean paused, long nowUs) {
     all.forEach(witness -> witness.paused(paused, nowUs));
   }

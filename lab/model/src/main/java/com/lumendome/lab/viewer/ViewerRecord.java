@@ -162,6 +162,11 @@ final class ViewerRecord implements PlayerObserver {
   }
 
   @Override
+  public void placed(long positionUs, long nowUs) {
+    line("place", nowUs).add(positionUs).end();
+  }
+
+  @Override
   public void paused(boolean paused, long nowUs) {
     line(paused ? "pause" : "unpause", nowUs).end();
   }

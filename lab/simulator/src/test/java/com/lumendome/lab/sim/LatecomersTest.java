@@ -6,7 +6,6 @@ import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.sim.media.Assets;
-import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +34,6 @@ class LatecomersTest {
   }
 
   @Test
-  @KnownBug(journal = "late-showing-start-breaks-order", failsWith = "when 0.")
   void aLateStartFromTheLobbyIsNoBreakOfOrder() throws IOException {
     String yaml =
         """
@@ -50,5 +48,6 @@ class LatecomersTest {
             .check(folder.resolve("run"));
 
     assertThat(run.verdict().promises().get("order").examples()).isEmpty();
+    assertThat(run.verdict().promises().get("base_deadline").violations()).isPositive();
   }
 }

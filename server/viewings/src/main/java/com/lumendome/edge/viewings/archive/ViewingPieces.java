@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Joins to its viewing each {@link ViewingRecord#piece}. Only a report names a viewing in full.
- * A connection that ended before one goes by the mark in its hello, or else by its time.
+ * Joins to its viewing each {@link ViewingRecord#piece}. Only a report names a viewing in full. A
+ * connection that ended before one goes by the mark in its hello, or else by its time.
  */
 public final class ViewingPieces {
   /** A report may have been held up on its way, and a player that moves is briefly at two sites. */

@@ -116,8 +116,8 @@ public record ViewingRecord(
   private ViewingRecord with(String newTitle, String newEnd) {
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
-        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, mark, came, bytes, stalls, trouble,
-        sold, blurredMs, played, order, country);
+        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, mark, came, bytes, stalls,
+        trouble, sold, blurredMs, played, order, country);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
