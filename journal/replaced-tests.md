@@ -292,3 +292,9 @@ A second reader found these as strict, and did not see the line in `KeysTest`.
 | Old | Successor | Verdict |
 |---|---|---|
 | `DecodePlanTest.withRoomForThreeTilesThoseThatAreLookedAtAreBoughtAndDecoded` | The same | Stricter. It asks the schedule which three tiles it decodes, where it sorted their shares itself. The poses and the bound are the same |
+
+## Handovers in a campaign
+
+| Old | Successor | Verdict |
+|---|---|---|
+| The conformance judge `one_site`, which took a packet's least delay as 0 | The same, told the delay that the campaign's network adds each way | As strict: a pair that it cannot prove apart still fails. It could not decide a gap under the mean of two round trips, and so failed `upkeep` on 1 of 3,718 handovers. Its bounds are now a few ms wide, so it also proves more overlaps, and a delay that is too high fails as "no steady clock" |

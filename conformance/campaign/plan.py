@@ -84,6 +84,13 @@ class Plan:
             if fault.do in ("power_cut", "crash"):
                 halted.update(fault.nodes)
 
+    def least_delays(self) -> dict[str, int]:
+        """From the viewers to each site or back, in microseconds."""
+        return {
+            site: int(ROUND_TRIPS_MS["home", region] * self.delay_scale * 500)
+            for region, nodes in REGIONS.items() for site in SITES if site in nodes
+        }
+
     def write(self, path: Path) -> None:
         faults = [json.loads(str(fault)) | {"at_s": fault.at_s} for fault in self.faults]
         path.write_text(json.dumps(vars(self) | {"faults": faults}, indent=1) + "\n")

@@ -3,6 +3,7 @@
 import io
 import sys
 from contextlib import redirect_stdout
+from dataclasses import replace
 from multiprocessing import Process
 from pathlib import Path
 
@@ -65,11 +66,12 @@ def run(
 
 def _judge(folder: Path) -> None:
     evidence = case.read(folder / "cluster.yaml", folder / "record", folder / "shows")
-    must_fail = plan.read(folder / "plan.json").must_fail
+    played = plan.read(folder / "plan.json")
+    evidence = replace(evidence, least_delays=played.least_delays())
     with (folder / "timeline.txt").open("w") as file, redirect_stdout(file):
         report.print_timeline(evidence)
     with redirect_stdout(io.StringIO()) as verdict:
         judges = report.CAMPAIGN_JUDGES + report.further_judges(evidence)
-        passed = report.print_verdicts(evidence, judges, must_fail)
+        passed = report.print_verdicts(evidence, judges, played.must_fail)
     (folder / "verdict.txt").write_text(verdict.getvalue())
     sys.exit(0 if passed else 1)

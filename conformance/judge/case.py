@@ -58,6 +58,7 @@ class Case:
     """`link_rates` gives each site's rate on the wire, in bytes a second after the byte scale.
 
     `shared_links` gives the machines of each site that has several. Each has its site's rate too.
+    `least_delays` gives the time that any packet takes to or from a site, where that is known.
     """
 
     record: Record
@@ -65,6 +66,7 @@ class Case:
     link_rates: dict[str, float]
     keep_traces: int | None = None
     shared_links: dict[str, list[str]] = field(default_factory=dict)
+    least_delays: dict[str, int] = field(default_factory=dict)
 
     @cached_property
     def visits(self) -> list[Visit]:

@@ -2,7 +2,8 @@
 
 A grant is dated on its site's clock. Two facts place it on the viewer's: a site took a bid in no
 earlier than it was sent, and stamped a beat no later than it arrived. All viewers share a
-clock, so what one of them learns of a site's clock holds for the others.
+clock, so what one of them learns of a site's clock holds for the others. A known delay of the
+network tightens both bounds.
 """
 
 from collections.abc import Callable, Iterator
@@ -40,7 +41,7 @@ def site_clocks(case: Case) -> Bounds:
     lows: dict[tuple[int, int], Anchor] = {}
     highs: dict[tuple[int, int], Anchor] = {}
     for visit in case.visits:
-        for event, low, high, welcome in anchored(visit):
+        for event, low, high, welcome in anchored(case, visit):
             if isinstance(event, Beat):
                 low_slice = welcome.incarnation, low.site_us // SLICE
                 high_slice = welcome.incarnation, high.site_us // SLICE
@@ -60,7 +61,7 @@ def site_clocks(case: Case) -> Bounds:
     return bounds
 
 
-def anchored(visit: Visit) -> Iterator[tuple[Beat | Granted, Anchor, Anchor, Welcomed]]:
+def anchored(case: Case, visit: Visit) -> Iterator[tuple[Beat | Granted, Anchor, Anchor, Welcomed]]:
     """Each beat and grant, with the two anchors of its burst."""
     sent: dict[tuple[int, int], int] = {}
     welcomes: dict[int, Welcomed] = {}
@@ -71,7 +72,8 @@ def anchored(visit: Visit) -> Iterator[tuple[Beat | Granted, Anchor, Anchor, Wel
         elif isinstance(event, Welcomed):
             welcomes[event.link] = event
         elif isinstance(event, Beat):
-            low = Anchor(event.echo_us, sent[event.link, event.echo])
-            anchors[event.link] = (low, Anchor(event.site_us, event.t))
+            delay = case.least_delays.get(welcomes[event.link].site, 0)
+            low = Anchor(event.echo_us, sent[event.link, event.echo] + delay)
+            anchors[event.link] = (low, Anchor(event.site_us, event.t - delay))
         if isinstance(event, (Beat, Granted)) and event.link in anchors:
             yield (event, *anchors[event.link], welcomes[event.link])

@@ -25,7 +25,7 @@ def one_site(case: Case) -> Verdict:
     viewers: dict[str, list[Placed]] = defaultdict(list)
     shared_bounds = site_clocks(case)
     for visit in case.visits:
-        viewers[visit.joined.viewer] += _place(visit, shared_bounds, verdict)
+        viewers[visit.joined.viewer] += _place(case, visit, shared_bounds, verdict)
     gaps = []
     for viewer, grants in viewers.items():
         live: list[Placed] = []
@@ -49,10 +49,10 @@ def one_site(case: Case) -> Verdict:
     return verdict
 
 
-def _place(visit: Visit, shared_bounds: Bounds, verdict: Verdict) -> Iterator[Placed]:
+def _place(case: Case, visit: Visit, shared_bounds: Bounds, verdict: Verdict) -> Iterator[Placed]:
     """Keeps each connection's tightest anchors, so that even a delayed burst is placed."""
     tightest: dict[int, tuple[Anchor, Anchor]] = {}
-    for event, low, high, welcome in anchored(visit):
+    for event, low, high, welcome in anchored(case, visit):
         old_low, old_high = tightest.get(event.link, (low, high))
         if isinstance(event, Beat):
             at = event.site_us

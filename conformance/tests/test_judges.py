@@ -6,6 +6,7 @@ import tempfile
 import unittest
 from collections.abc import Callable
 from contextlib import redirect_stdout
+from dataclasses import replace
 from hashlib import sha256
 from pathlib import Path
 
@@ -288,6 +289,19 @@ class JudgesTest(unittest.TestCase):
         self.join("twin", "ann", arrival(0, 2, 0) + burst(1045, 2))
         self.rejects(one_site, "perhaps")
         self.assertEqual(self.verdict(one_site).undecided, 1)
+
+    def test_a_known_delay_settles_a_doubtful_pair_either_way_and_a_false_one_shows(self) -> None:
+        def judged(delay_ms: int) -> Callable[[Case], Verdict]:
+            delays = dict.fromkeys(["s1", "s2"], delay_ms * MS)
+            return lambda case: one_site(replace(case, least_delays=delays))
+
+        self.join("twin", "ann", arrival(0, 2, 0) + burst(1028, 2))
+        self.rejects(one_site, "perhaps")
+        self.passes(judged(9))
+        self.rejects(judged(11), "fits no steady clock")
+        self.join("twin", "ann", arrival(0, 2, 0) + burst(1022, 2))
+        self.rejects(one_site, "perhaps")
+        self.rejects(judged(9), "ann: two sites at once")
 
     def test_a_nearer_viewer_settles_a_doubtful_pair_either_way(self) -> None:
         self.join("bob", "bob", arrival(0, 1, 0) + burst(1030, 1, round_trip_ms=2))
