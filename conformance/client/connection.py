@@ -46,7 +46,9 @@ class Connection:
         playhead = self._first_playhead = self._ask()
         if hello is None:
             hello = wire.hello(*self.claim, need, playhead, self._link_report())
+        can = ",".join(filter(None, [can, *player.abilities]))
         path = f"/v1/play?ticket={player.ticket}&hello={hello}" + (can and f"&can={can}")
+        path += f"&camera={player.camera}" if player.camera else ""
         self.socket = WebSocket(urlsplit(url).netloc, path, self._receive, self._lose)
         self._dialing = asyncio.create_task(self._dial())
 

@@ -1,5 +1,7 @@
 """A playhead that holds still while a base layer is missing, and the head that watches it."""
 
+from collections.abc import Callable
+
 from conformance.client.wire import Playhead, Window
 from conformance.record import SECOND, Started, now
 
@@ -14,6 +16,7 @@ class Playback:
         self.levels: dict[int, bytearray] = {}
         self.segments = 1 << 31  # until a manifest tells
         self.sought_at = 0
+        self.key_segment: Callable[[int], int] = lambda segment: segment
         self._resting_yaw = resting_yaw
         self._epoch = 0
         self._position_us = 0
@@ -38,7 +41,7 @@ class Playback:
 
     def playhead(self) -> Playhead:
         t = now()
-        missing = self._position_us // SECOND
+        missing = self.key_segment(self._position_us // SECOND)
         while missing in self.held:
             missing += 1
         if self._moves_from is not None and t > self._moves_from:

@@ -33,6 +33,8 @@ class Player:
         self.seals: dict[int, list[bytes]] = {}
         self.rooms: dict[str, int] = {}
         self.links = 0
+        self.abilities: list[str] = []
+        self.camera = 0
         self.round_trip_ms = 0
         self.unsaved: dict[str, bytes] = {}
         self.sent_at: dict[str, int] = {}

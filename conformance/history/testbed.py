@@ -21,7 +21,8 @@ SITES = ["s1", "s2"]
 FOLLOWERS = ORIGINS + SITES
 NODES = REGISTRARS + FOLLOWERS
 OPERATOR = "operator"
-GROUPS = {name: 5000 + place for place, name in enumerate([OPERATOR, *NODES, *STORES])}
+FURTHER = ["s3", "registrar4", "registrar5", "registrar6"]
+GROUPS = {name: 5000 + place for place, name in enumerate([OPERATOR, *NODES, *STORES, *FURTHER])}
 LOG = "control/log"
 LINK_MBPS = 500  # a site of this size does not rehearse, which would take a core for 17 s
 BYTE_SCALE = 0.01
@@ -82,7 +83,7 @@ class Testbed:
 
     def start(self, *nodes: str) -> None:
         for node in nodes:
-            role = "edge" if node in SITES else node[:-1]
+            role = "edge" if node in self.operator.cluster.sites else node[:-1]
             with (self.folder / f"{node}.log").open("ab") as log:
                 self.running[node] = subprocess.Popen(
                     [*self._as(node), role, str(self.file), node], env=self._environment(node),
