@@ -75,3 +75,7 @@ The run took 56 minutes on two shared cores, 91 minutes of CPU and 37 GB. Its pr
 - Each dial searched the list of sites at every hop of its detour, which took 12% of the time after the crash.
 - Each warm site had its own copy of each show's 450 extents.
 - With a heap over 32 GB, Java's references take eight bytes. `-XX:ObjectAlignmentInBytes=16` keeps them at four; about 29 GB were then live.
+
+## The whole, judged
+
+**Question.** Do the promises hold at full size behind narrow origins, and do the lost region's viewers get 34 dB? That needs a machine with 64 GB and 20 GB of disk to itself.

@@ -68,3 +68,5 @@ With 2,000,000 chunks of 40,000 viewers, a store has 2.4 GB. It refilled in 58 s
 The stopped step printed nothing, so the refill's own time is not known. The erases ran after it, so one of the three stores may have held less. The delete said 100,000 chunks, which is where it stops counting.
 
 By reading, there is one cliff ahead. A refill reads chunks in the order of their upload, which goes round all viewings of a showing. The engine keeps 1,024 tables of 32 MB open, so past 32 GB of one showing most reads would open a table.
+
+**Question for separate machines.** Did that refill hang, or was it only slow? Three stores of 20 GB do not fit on the one machine's disk, so each gets a machine of four cores, and a fourth uploads.

@@ -32,3 +32,7 @@ Every promise held, nobody stalled, and `worst5_db` was 37.11. The table has mea
 | A trace store | 208 | 215 | 221 | 229 | 237 |
 
 Three other edges levelled off at 1,250 to 1,310 MB. That one, the origins and the stores were still growing, so the run is too short to rule out a leak. Seven deadlines were missed. The five that were read were starts, up to 0.9 s late, between seconds 85 and 87 and before any fault. They were not traced.
+
+## The hour, on separate machines
+
+**Question.** Does picture or memory drift in an hour of a 4K film, churn and faults? The cut above could not say, since it shared its cores. The hour needs about 30 cores to itself and 10 GB for its record, so it gets eight machines: one for each site with its crowd, and three for the other nodes.
