@@ -50,6 +50,8 @@ public final class Player {
   /** After a longer gap between calls, a whole segment would have gone by unseen. */
   private static final long FROZEN_US = Grid.SEGMENT_US;
 
+  private static final long PREPARED_US = 2 * Grid.SEGMENT_US;
+
   /** What a player has in hand once it holds the end of the show. */
   private static final long ENDLESS_US = Long.MAX_VALUE / 2;
 
@@ -223,7 +225,7 @@ public final class Player {
     if (clock.ended()) {
       uploader.cut();
     }
-    boolean complete = buffer.firstMissingBase() >= buffer.segments();
+    boolean complete = holdsTheEnd();
     long inHandUs = complete ? ENDLESS_US : bufferedUs() + clock.waitUs(nowUs);
     deadline.tick(inHandUs, nowUs);
     clock.siteIsShortOfCpu(failover.playing() != null && failover.playing().isStrained());
@@ -303,6 +305,16 @@ public final class Player {
     return earlyUntilUs > Long.MIN_VALUE && !buffer.knowsShow()
         ? PlaybackState.WAITING
         : clock.state(nowUs);
+  }
+
+  /**
+   * Whether the next two seconds, or all that the ticket has left, would play from now on with no
+   * further media.
+   */
+  public boolean isPrepared(long nowUs) {
+    advance(nowUs);
+    boolean inHand = bufferedUs() >= PREPARED_US || holdsTheEnd();
+    return clock.finished() || (inHand && clock.canPlayOn(nowUs));
   }
 
   /** How long the viewer has yet to wait in a showing's lobby; 0 if it is in none. */
@@ -665,6 +677,10 @@ public final class Player {
     if (homeSearch != null) {
       homeSearch.close();
     }
+  }
+
+  private boolean holdsTheEnd() {
+    return buffer.firstMissingBase() >= buffer.segments();
   }
 
   private long bufferedUs() {

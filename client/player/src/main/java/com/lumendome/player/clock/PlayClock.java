@@ -241,6 +241,18 @@ public final class PlayClock {
     return atUs <= nowUs && (paused ? buffer.readyAtUs() : movesAtUs()) <= nowUs;
   }
 
+  /**
+   * Whether this segment and the next can be displayed. That is a little after they have arrived,
+   * and the next may be due at once.
+   */
+  public boolean canPlayOn(long nowUs) {
+    return buffer.readyAtUs() <= nowUs && (isInLastSegment() || buffer.nextReadyAtUs() <= nowUs);
+  }
+
+  private boolean isInLastSegment() {
+    return segment() + 1 >= buffer.segments();
+  }
+
   public PlaybackState state(long nowUs) {
     if (finished()) {
       return PlaybackState.ENDED;
@@ -316,8 +328,7 @@ public final class PlayClock {
     boolean cameLate = buffer.readyAtUs() - Grid.DECODE_US > dueAtUs;
     boolean overdue = siteIsShortOfCpu && playedUs == 0 && stalling && cameLate;
     boolean needsNext =
-        (overdue || (seeking && positionUs % Grid.SEGMENT_US > 0))
-            && segment() + 1 < buffer.segments();
+        (overdue || (seeking && positionUs % Grid.SEGMENT_US > 0)) && !isInLastSegment();
     return Math.max(buffer.readyAtUs(), needsNext ? buffer.nextReadyAtUs() : Long.MIN_VALUE);
   }
 }

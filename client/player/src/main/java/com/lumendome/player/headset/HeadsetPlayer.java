@@ -5,7 +5,6 @@ import static com.lumendome.player.headset.Arguments.given;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
-import com.lumendome.media.Grid;
 import com.lumendome.media.Lens;
 import com.lumendome.media.Manifest;
 import com.lumendome.media.Pose;
@@ -52,7 +51,6 @@ import org.jspecify.annotations.Nullable;
 public final class HeadsetPlayer implements AutoCloseable {
   private static final long CYCLE_US = 4_000;
   private static final long SAVING_S = 2;
-  private static final long PREPARED_US = 2 * Grid.SEGMENT_US;
 
   /** Longer times are cut to this, so that sums of them cannot overflow. */
   private static final long MAX_S = 1L << 40;
@@ -283,13 +281,13 @@ public final class HeadsetPlayer implements AutoCloseable {
     return snapshot.trouble();
   }
 
-  /** Whether the next two seconds of the show are in hand, or all that is left of it. */
+  /**
+   * Whether the next two seconds of the show, or all that the ticket has left of it, are ready to
+   * play. False from the moment of a {@link #seek}, until that holds of the new position.
+   */
   public boolean isPrepared() {
     Snapshot latest = snapshot;
-    long bufferedUs = latest.stats().bufferedUs();
-    long inHandToMs = (latest.stats().positionUs() + bufferedUs) / 1_000;
-    return bufferedUs >= PREPARED_US
-        || latest.show().filter(it -> inHandToMs >= it.length().toMillis()).isPresent();
+    return latest.prepared() && latest.seeks() == seeksAsked.get();
   }
 
   /**
@@ -377,6 +375,7 @@ public final class HeadsetPlayer implements AutoCloseable {
         player.state(nowUs),
         Optional.ofNullable(player.frame(nowUs)),
         player.stats(),
+        player.isPrepared(nowUs),
         player.ended(),
         player.trouble(nowUs),
         Optional.ofNullable(feed.show),
