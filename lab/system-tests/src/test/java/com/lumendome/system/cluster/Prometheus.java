@@ -43,11 +43,13 @@ public record Prometheus(Launched process, int port) implements AutoCloseable {
             file_sd_configs: [{files: [targets.json]}]
         """);
     int port = LocalCluster.freePorts(1);
+    // One that was killed just as a node returned leaves it recorded as down for five minutes.
+    Path storage = Files.createTempDirectory(folder, "prometheus");
     ProcessBuilder command =
         new ProcessBuilder(
             "prometheus",
             "--config.file=prometheus.yml",
-            "--storage.tsdb.path=prometheus",
+            "--storage.tsdb.path=" + storage,
             "--web.listen-address=127.0.0.1:" + port);
     return new Prometheus(Launched.start(command.directory(folder.toFile()), folder), port);
   }
