@@ -114,23 +114,39 @@ class FeedingSitesTest {
         .isGreaterThan(quiet.quality().view().worst5Db() - 0.1);
   }
 
-  private static List<PlacementJob> warm(World world, Digest show) {
+  /** The wait takes 3 s, and the origins would send the show in 2 s. */
+  @Test
+  void aWarmingWaitsOnlyOnceForOwnersWhoseViewersFillTheirLinks() throws IOException {
+    Scenario full =
+        scenario(
+            "{name: test, seed: 1, duration_s: 12, byte_scale: 0.1, origin_rtt_ms: 60, generate: {site_viewers: [90, 90, 90], regions: 3, site_link_mbps: [500], show_seconds: 135, timing: aligned, join_over_s: 4, history: 0}}");
     List<PlacementJob> jobs = new ArrayList<>();
-    world
-        .edges()
-        .forEach(
-            (id, edge) -> {
-              PlacementJob job =
-                  new PlacementJob(
-                      show,
-                      PlacementJob.Kind.ORDERED,
-                      0,
-                      Double.POSITIVE_INFINITY,
-                      failure -> assertThat(failure).isEmpty());
-              jobs.add(job);
-              world.host(id).lane().at(0, () -> edge.cache().machine().place(job));
-            });
-    return jobs;
+
+    Report report =
+        new Simulation(full, settings(List.of()), ASSETS)
+            .measure(
+                world ->
+                    jobs.add(
+                        warm(world, world.published().keySet().iterator().next(), "s1", us(5))));
+
+    assertThat(jobs.getFirst().done()).as("segments warmed").isEqualTo(135);
+    assertThat(report.quality().stallS()).isZero();
+  }
+
+  private static List<PlacementJob> warm(World world, Digest show) {
+    return world.edges().keySet().stream().map(site -> warm(world, show, site, 0)).toList();
+  }
+
+  private static PlacementJob warm(World world, Digest show, String site, long atUs) {
+    PlacementJob job =
+        new PlacementJob(
+            show,
+            PlacementJob.Kind.ORDERED,
+            0,
+            Double.POSITIVE_INFINITY,
+            failure -> assertThat(failure).isEmpty());
+    world.host(site).lane().at(atUs, () -> world.edge(site).cache().machine().place(job));
+    return job;
   }
 
   private static int secondsToWarm(World world) {

@@ -86,6 +86,11 @@ public final class Fetch<T> {
     return sharp && (waiters.isEmpty() || need.isRelayed());
   }
 
+  /** Whether it is for this site's placing of whole segments. */
+  boolean isWarming() {
+    return sharp && !need.hasDeadline() && !isOptional();
+  }
+
   boolean isAboveStoreLevel(long nowMs) {
     return storeLevel != null && lowestLevel() > storeLevel.level(nowMs);
   }

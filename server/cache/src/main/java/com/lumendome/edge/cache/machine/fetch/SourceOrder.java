@@ -85,7 +85,12 @@ final class SourceOrder {
   /** Call it when another source is asked. Later fetches then spare themselves a wait in vain. */
   void leavesOwners(long nowMs) {
     if (lastOwner != null && hasWaitedEnough(nowMs)) {
-      lastOwner.lateness.keptWaiting(waitsSinceMs, nowMs);
+      if (fetch.isWarming()) {
+        // All of its segments wait together, so after a short pause it would mostly stand still.
+        lastOwner.lateness.giveUp(nowMs);
+      } else {
+        lastOwner.lateness.keptWaiting(waitsSinceMs, nowMs);
+      }
     }
     lastOwner = null;
   }

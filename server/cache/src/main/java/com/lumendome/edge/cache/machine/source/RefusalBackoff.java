@@ -22,6 +22,12 @@ public final class RefusalBackoff {
     keptWaiting(nowMs, nowMs);
   }
 
+  /** Leaves the site alone for the longest pause at once. */
+  public void giveUp(long nowMs) {
+    pauseMs = LONGEST_MS;
+    untilMs = nowMs + pauseMs;
+  }
+
   /** A wait that was in vain counts as a refusal at its start. */
   public void keptWaiting(long sinceMs, long nowMs) {
     if (!holds(nowMs)) {
