@@ -33,3 +33,18 @@ It must not feed an overload. So a player leaves its site only when that has sai
 On real processes, with one of two sites cut off from the stores for 75 s, all eight viewers had at least three quarters of their 17 chunks saved, in one run. Before, the four at that site had only a few. `UploadRouteTest` has the exact form in virtual time, with the standby cut off too.
 
 **A test that could not fail.** The first one cut a simulated site off from the cluster, and passed with the fix taken out. The simulator cannot cut a site off from the stores alone.
+
+## Unsaved in large simulations
+
+Simulations of 40,000 viewers and more saved only 65 to 87% of their chunks, where [the real peak](where-the-time-goes.md#the-promises-and-the-picture) saved 99.9%. That was listed as a bug of the product, with the advice to add stores. It was the simulator's.
+
+When a run ends, every viewer sends a last chunk, and waits one second. A store then forwards thousands in one tick, in several messages of 256 kB. The simulator gave each message its own delay, so they changed places. A peer drops what comes out of turn, and it is sent again after 600 ms, so one or two messages got through in that second. Real stores send them on one connection, in order.
+
+Now nothing overtakes a message of 128 kB or more. Smaller ones still change places, and all can be lost or repeated, so random schedules are as hard as before.
+
+| 20,000 viewers on 60 sites and one group of stores, for 4 s | Chunks saved | Slowest receipt |
+|---|---|---|
+| Before | 55.6% | 908 ms |
+| After | 100% | 329 ms |
+
+The first guess was the stores' limit of 8,192 waiting writes, but their counters showed that none was turned away. `ClusterTest` has the rule.

@@ -11,6 +11,13 @@ final class Cluster {
   /** One way between any two nodes, at the least. */
   static final long DELAY_US = 5_000;
 
+  /**
+   * Real messages share a connection, and change places only when that breaks. Small ones overtake
+   * each other here at any time, to try the protocols. That would be a false limit on a stream of
+   * messages as large as this, which must then be sent again. See journal/every-trace-saved.md.
+   */
+  static final int BULK_BYTES = 128 << 10;
+
   private final Map<String, Host> hosts = new HashMap<>();
   private final SimulatedConditions weather;
 
@@ -39,7 +46,11 @@ final class Cluster {
         || (nowUs >= 0 && random.nextDouble() < weather.loss())) {
       return;
     }
-    long atUs = nowUs + DELAY_US + random.nextLong(weather.jitterUs() + 1);
+    long drawnUs = nowUs + DELAY_US + random.nextLong(weather.jitterUs() + 1);
+    long atUs = Math.max(drawnUs, from.bulkArrivalsUs.getOrDefault(to, Long.MIN_VALUE) + 1);
+    if (message.length >= BULK_BYTES) {
+      from.bulkArrivalsUs.put(to, atUs);
+    }
     deliver(from, target, message, atUs);
     if (random.nextDouble() < weather.stragglers()) {
       deliver(from, target, message, atUs + random.nextLong(SimulatedConditions.STRAGGLER_US));

@@ -10,7 +10,9 @@ import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,9 @@ public final class Host implements Peers {
   static final long BOOT_US = 500_000;
 
   private static final long MAX_DRAIN_US = 10_000_000;
+
+  /** By receiver, when the last bulk message from here arrives. */
+  final Map<String, Long> bulkArrivalsUs = new HashMap<>();
 
   private final String name;
   private final Lane lane;
