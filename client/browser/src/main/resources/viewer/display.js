@@ -119,7 +119,7 @@ export class Display {
     if (this.#showsPlain) return;
     this.#showsPlain = true;
     this.#closeDecoders();
-    this.#parts.scene.show(new PlainSurface(plain.video));
+    this.#parts.scene.show(new PlainSurface(plain));
     this.#parts.volume.control(plain);
   }
 

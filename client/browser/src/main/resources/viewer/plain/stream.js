@@ -69,13 +69,18 @@ export class PlainStream {
     return document.createElement('video').canPlayType('application/vnd.apple.mpegurl') !== '';
   }
 
+  /** An element may have the show's first frame before it has said that it has loaded, and been sent to its place. */
+  get isPlaced() {
+    return this.#wantedMs === undefined;
+  }
+
   get positionMs() {
     return this.#wantedMs ?? (this.video.ended ? this.untilMs : this.fromMs + 1000 * this.video.currentTime);
   }
 
   /** @returns {WebStatus} */
   status() {
-    const [{ video, positionMs }, loaded] = [this, this.#wantedMs === undefined];
+    const { video, positionMs, isPlaced: loaded } = this;
     const inHand = [...Array(video.buffered.length).keys()].find(i => video.buffered.start(i) <= video.currentTime + 0.2 && video.currentTime < video.buffered.end(i));
     const bufferedMs = loaded && inHand !== undefined ? 1000 * (video.buffered.end(inHand) - video.currentTime) : 0;
     const flowing = video.readyState >= video.HAVE_FUTURE_DATA && !video.error;
@@ -93,7 +98,7 @@ export class PlainStream {
     if (this.failure || this.#opening.signal.aborted) return;
     if (this.#isOpening || (state !== 'loading' && state !== 'stalled' && this.shown !== undefined)) this.#wellAtMs = nowMs;
     if (nowMs - this.#wellAtMs >= REOPEN_MS) this.#open();
-    const plays = state !== 'paused' && state !== 'ended' && this.#wantedMs === undefined && !video.error;
+    const plays = state !== 'paused' && state !== 'ended' && this.isPlaced && !video.error;
     if (plays && video.paused) video.play().catch(({ name }) => name === 'NotAllowedError' && this.#block(true));
     if (!plays && !video.paused) video.pause();
   }

@@ -15,11 +15,12 @@ vec3 picture(vec2 place, vec2 cell, float detail) {
 
   /** An element says that it has data a moment before it has a picture, and gives black until then. */
   #presented = 0;
-  #video;
+  #stream;
 
-  /** @param {HTMLVideoElement} video */
-  constructor(video) {
-    this.#video = video;
+  /** @param {import('./stream.js').PlainStream} stream */
+  constructor(stream) {
+    const { video } = stream;
+    this.#stream = stream;
     const count = () => {
       this.#presented++;
       video.requestVideoFrameCallback?.(count);
@@ -40,11 +41,11 @@ vec3 picture(vec2 place, vec2 cell, float detail) {
 
   /** @param {WebGL2RenderingContext} gl */
   update(gl) {
-    const video = this.#video;
+    const { video, isPlaced } = this.#stream;
     const now = `${video.currentTime} ${this.#presented} ${video.readyState} ${video.src}`;
     // In a headset, a browser may not count frames for the page.
     const hasPlayed = video.played.length > 0 && video.played.end(0) - video.played.start(0) > 0.5;
-    if (!(this.#presented > 0 || hasPlayed) || video.readyState < video.HAVE_CURRENT_DATA || video.seeking || now === this.#held) return undefined;
+    if (!isPlaced || !(this.#presented > 0 || hasPlayed) || video.readyState < video.HAVE_CURRENT_DATA || video.seeking || now === this.#held) return undefined;
     this.#held = now;
     gl.activeTexture(gl.TEXTURE0);
     gl.texImage2D(gl.TEXTURE_2D, 0, gl.RGBA, gl.RGBA, gl.UNSIGNED_BYTE, video);

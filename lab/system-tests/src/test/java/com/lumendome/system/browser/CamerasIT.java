@@ -39,6 +39,15 @@ class CamerasIT {
 
   private static final String PLAYS = "document.body.dataset.state === 'playing'";
 
+  /** A video element may have its first frame before the page hears that it has loaded. */
+  private static final String LATE_METADATA =
+      """
+      HTMLVideoElement.prototype.addEventListener = function (type, listener) {
+        const late = type === 'loadedmetadata' ? () => setTimeout(listener, 300) : listener;
+        EventTarget.prototype.addEventListener.call(this, type, late);
+      };
+      """;
+
   @TempDir static Path folder;
   @AutoClose private static Browser browser;
   @AutoClose private static LiveCluster cluster;
@@ -171,11 +180,11 @@ class CamerasIT {
     browser.driver.executeScript(
         VideoPage.REWIND
             + "play.click(); seek.value = 7.7; seek.dispatchEvent(new Event('change'))");
-    browser.awaitTrue("pictures.at(-1).frame >= 13 && time.textContent.startsWith('0:07 ')");
+    browser.awaitTrue("pictures.at(-1).frame === 15 && time.textContent === '0:07 / 0:10'");
     choose("camera", 1);
     browser.awaitTrue("cuts().length === 1 && history.state.pass !== history.state.ticket");
-    // The stream's B frames delay it by two frames, and by two more where it is joined in mid-show.
-    assertThat(browser.number("cuts()[0][1].frame")).isBetween(11., 15.);
+    // Chromium places a stream that it joins in mid-show by its decoding times, two frames off.
+    assertThat(browser.number("cuts()[0][1].frame")).isBetween(13., 15.);
     assertThat(browser.number("seek.value")).isEqualTo(7.7);
 
     lumen("revoke", "--viewer=fay");
@@ -269,7 +278,8 @@ class CamerasIT {
             Stream.concat(Stream.of("red", viewer), Stream.of(options)).toArray(String[]::new));
     browser.open(URI.create("about:blank"));
     try (AutoCloseable _ =
-        browser.beforeEachPage("delete window.VideoDecoder;" + VideoPage.PLAY_IN_A_LOOP)) {
+        browser.beforeEachPage(
+            "delete window.VideoDecoder;" + LATE_METADATA + VideoPage.PLAY_IN_A_LOOP)) {
       browser.open(URI.create(link.replaceFirst("ticket=[^&]+", "ticket=" + ticket)));
     }
   }
