@@ -195,13 +195,6 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         || (rule == Av1Rule.NEVER && !listing(next.id()).sellable());
   }
 
-  /** Every AV1 show that is or was of an H.264 show's film, unpublished or not. */
-  public synchronized List<ShowEntry> twinsOf(ShowEntry show) {
-    return show.isIn(VideoCodec.H264)
-        ? encodingsOf(show, VideoCodec.AV1, versions(show.title())).toList()
-        : List.of();
-  }
-
   /** The AV1 show that a ticket for this one also admits to. */
   public synchronized Optional<ShowEntry> twinOf(ShowEntry show) {
     return sameFilm(show, VideoCodec.AV1, versions(show.title()))

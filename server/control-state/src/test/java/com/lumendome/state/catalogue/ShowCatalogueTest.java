@@ -225,7 +225,8 @@ class ShowCatalogueTest {
     publishFilm(third, 5, "retagged", VideoCodec.AV1);
     restoreFromSnapshot();
 
-    assertThat(catalogue.twinsOf(catalogue.listing(FIRST)))
+    ShowEntry first = catalogue.listing(FIRST);
+    assertThat(ShowCatalogue.encodingsOf(first, VideoCodec.AV1, catalogue.named(first.title())))
         .map(ShowEntry::id)
         .containsExactly(third, SECOND);
     assertThat(sold()).isEqualTo(FIRST);
