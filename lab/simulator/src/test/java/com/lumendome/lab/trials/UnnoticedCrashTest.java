@@ -12,7 +12,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A site crashes just after it has welcomed a viewer who is moving to it. */
 class UnnoticedCrashTest {
   /** Few of them fail, and the test ends at the first. */
-  private static final int DRAWS = 32;
+  private static final int DRAWS = 260;
 
   /** One that fails at present. About one in a hundred does, and any change of timing moves it. */
   private static final int FIRST_DRAW = 137;
@@ -20,7 +20,8 @@ class UnnoticedCrashTest {
   @Test
   @KnownBug(journal = "unnoticed-crash-resumes-late", failsWith = "resume: broken")
   void theViewerGetsItsNextBaseLayerInTime(@TempDir Path folder) throws IOException {
-    for (int draw = FIRST_DRAW; draw < FIRST_DRAW + DRAWS; draw++) {
+    for (int turn = 0; turn < DRAWS; turn++) {
+      int draw = (FIRST_DRAW + turn) % DRAWS;
       for (long seed : List.of(3_100_000_358L, 3_100_001_454L)) {
         Trial trial = SavedTrials.named(seed).mirrored();
         assertThat(trial.objections(SavedTrials.play(trial, draw, folder)))

@@ -8,6 +8,8 @@ import com.lumendome.control.DenialHolder.Repeat;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;
+import com.lumendome.control.replica.LogWorld;
+import com.lumendome.control.replica.SimulatedDisk;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.state.MemoryLog;
@@ -57,12 +59,33 @@ class ErasuresTest {
 
   @Test
   void aQuarterOfAMillionBansFitTheLogsChangesAndOutlastASnapshot() throws IOException {
-    List<Ban> bans = IntStream.range(0, 260_000).mapToObj(i -> Ban.of("v" + i, SHOW)).toList();
+    List<Ban> bans = quarterOfAMillionBans();
     for (BanViewers batch : BanViewers.inBatches(bans, false)) {
       assertThat(Json.write(batch).length).isLessThan(Proposer.MAX_CHANGE_BYTES);
       commit(log, batch);
     }
     assertThat(throughASnapshot().bansAfter(0, Integer.MAX_VALUE).equals(bans)).isTrue();
+  }
+
+  @Test
+  void theyReachASiteThatFollowsOneThatWasDownAndOneWithAnEmptyDisk() {
+    LogWorld world = LogWorld.founded(1);
+    world.kill("s2");
+    List<Ban> bans = quarterOfAMillionBans();
+    for (BanViewers batch : BanViewers.inBatches(bans, false)) {
+      world.finish(batch.proposeTo(world.log("o1"))).orThrow();
+    }
+    world.start("s2");
+    world.restartOn("o1", new SimulatedDisk());
+
+    for (String id : LogWorld.FOLLOWERS) {
+      world.runUntil(5_000, () -> Erasures.in(world.log(id)).banCount() == bans.size());
+      assertThat(Erasures.in(world.log(id)).bansAfter(0, Integer.MAX_VALUE).equals(bans)).isTrue();
+    }
+  }
+
+  private static List<Ban> quarterOfAMillionBans() {
+    return IntStream.range(0, 260_000).mapToObj(i -> Ban.of("v" + i, SHOW)).toList();
   }
 
   @Test

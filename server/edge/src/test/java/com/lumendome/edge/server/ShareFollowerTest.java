@@ -7,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.SiteMachines;
+import com.lumendome.control.ControlLog;
 import com.lumendome.control.FormatGate;
+import com.lumendome.control.replica.LogWorld;
+import com.lumendome.control.replica.SimulatedDisk;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.state.MemoryLog;
@@ -16,17 +19,23 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rates are in MB a second, so a link of 800 Mbps has 100. */
 class ShareFollowerTest {
@@ -35,10 +44,10 @@ class ShareFollowerTest {
 
   /** A machine, and its own copy of the log. */
   private static final class Machine {
-    final MemoryLog log;
+    final ControlLog log;
     final AtomicReference<MachineShare> share = new AtomicReference<>(MachineShare.NONE);
 
-    Machine(String id, ClusterFile file, MemoryLog log) {
+    Machine(String id, ClusterFile file, ControlLog log) {
       this.log = log;
       new ShareFollower(id, log, () -> running(id, file), share::set).start();
     }
@@ -121,7 +130,7 @@ class ShareFollowerTest {
     for (int n = 1; n <= 4; n++) {
       machines.add(new Machine("m" + n, confirmed, founded(confirmed)));
     }
-    List<Consumer<MemoryLog>> entries = new ArrayList<>();
+    List<Consumer<ControlLog>> entries = new ArrayList<>();
     int[] applied = new int[machines.size()];
     ClusterFile latest = confirmed;
     int version = 1;
@@ -140,12 +149,82 @@ class ShareFollowerTest {
         latest = site(random.nextInt(1, 5), random.nextInt(80, 8_000), random.nextInt(1, 400));
         entries.add(edit(++version, latest));
       }
-      assertThat(machines.stream().mapToDouble(Machine::rate).sum())
-          .isLessThan(confirmed.site("m1").linkMbps() / 8 + 1e-6);
-      assertThat(machines.stream().mapToInt(it -> it.share.get().places()).sum())
-          .isLessThanOrEqualTo(confirmed.site("m1").viewers());
+      assertFit(machines, confirmed);
     }
     assertThat(confirmations).isGreaterThan(20);
+  }
+
+  /** The real log, in virtual time. A machine that is paused or cut off keeps its share. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void alsoThroughCutsPausesCrashesAndOldDisks(long seed) throws IOException {
+    LogWorld world = LogWorld.founded(seed);
+    ClusterFile file = site(3, 800, 100);
+    world.finish(MapState.propose(world.log("r1"), 1, MapEdition.pack(file), List.of())).orThrow();
+    world.run(1_000);
+    Map<String, Machine> machines = new TreeMap<>();
+    world.onStart =
+        id -> {
+          int number = LogWorld.FOLLOWERS.indexOf(id) + 1;
+          if (number > 0) {
+            machines.put(id, new Machine("m" + number, file, world.log(id)));
+          }
+        };
+    LogWorld.FOLLOWERS.forEach(world.onStart);
+    Map<String, SimulatedDisk> oldDisks = world.backUp(LogWorld.FOLLOWERS);
+    ClusterFile confirmed = file;
+    ClusterFile latest = file;
+    int version = 1;
+    for (int step = 0; step < 3_000; step++) {
+      if (step % 10 == 0) {
+        harmOrMend(world, oldDisks);
+      }
+      machines.keySet().removeIf(id -> !world.isUp(id));
+      if (world.isUp("r1")) {
+        ControlLog operator = world.log("r1");
+        MapState.Editions maps = MapState.in(operator);
+        int wanted = version;
+        if (maps.general().version() == version) {
+          version++;
+          Random random = world.random;
+          latest = site(random.nextInt(1, 4), random.nextInt(80, 8_000), random.nextInt(1, 400));
+        } else if (maps.latest().version() < version) {
+          MapState.propose(operator, version, MapEdition.pack(latest), List.of("m1", "m2", "m3"));
+        } else if (machines.values().stream()
+            .allMatch(it -> MapState.in(it.log).latest().version() == wanted)) {
+          MapState.confirm(operator, version);
+          confirmed = latest;
+        }
+      }
+      world.run(100);
+      assertFit(machines.values(), confirmed);
+    }
+    assertThat(version).isGreaterThan(20);
+  }
+
+  private static void harmOrMend(LogWorld world, Map<String, SimulatedDisk> oldDisks) {
+    Random random = world.random;
+    String node = LogWorld.ALL.get(random.nextInt(LogWorld.ALL.size()));
+    String machine = LogWorld.FOLLOWERS.get(random.nextInt(LogWorld.FOLLOWERS.size()));
+    switch (random.nextInt(8)) {
+      case 0 -> world.separate(node, LogWorld.ALL);
+      case 1 -> world.separate(machine, LogWorld.MEMBERS);
+      case 2 -> world.kill(node);
+      case 3 -> world.restartOn(machine, oldDisks.get(machine).backup());
+      case 4 -> world.restartOn(machine, new SimulatedDisk());
+      case 5 -> Stream.of(node).filter(world::isUp).forEach(id -> world.pause(id, 3_000));
+      default -> {
+        world.heal();
+        LogWorld.ALL.stream().filter(id -> !world.isUp(id)).forEach(world::start);
+      }
+    }
+  }
+
+  private static void assertFit(Collection<Machine> machines, ClusterFile confirmed) {
+    assertThat(machines.stream().mapToDouble(Machine::rate).sum())
+        .isLessThan(confirmed.site("m1").linkMbps() / 8 + 1e-6);
+    assertThat(machines.stream().mapToInt(it -> it.share.get().places()).sum())
+        .isLessThanOrEqualTo(confirmed.site("m1").viewers());
   }
 
   private static MemoryLog founded(ClusterFile map) {
@@ -154,7 +233,7 @@ class ShareFollowerTest {
     return log;
   }
 
-  private static Consumer<MemoryLog> edit(int version, ClusterFile map) {
+  private static Consumer<ControlLog> edit(int version, ClusterFile map) {
     String packed = MapEdition.pack(map);
     return log -> MapState.propose(log, version, packed, List.of("m1", "m3")).join().orThrow();
   }
