@@ -167,7 +167,7 @@ the fix, what was tried in vain, and its test.
 | [One way to measure](one-way-to-measure.md) | Changes are judged by their rate of failures beside a baseline, on an edge that is wired as the real one is |
 | [The mirror of base layers](base-mirror.md) | Every site holds every base layer that fits, and the rules for cold sites stay where they earn it |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
-| [Replaced tests](replaced-tests.md) | Which tests were replaced for 0.6.0, and what an independent check of them found |
+| [Replaced tests](replaced-tests.md) | Which tests were replaced since 0.5.0, what a second reading found, and what is still weaker |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
 | [A steady clock](steady-clock.md) | Three registrars' wall clocks set an origin's time, which then runs on the monotonic clock |
 | [Saving every trace](every-trace-saved.md) | An edge takes its whole audience's last chunks in half a second, and a player gives other sites a turn |

@@ -152,7 +152,7 @@ No run missed a deadline, so the peak's missed ones were not reproduced. Its sta
 
 ## One region, with crowds apart
 
-**The question,** written before any machine was borrowed: with the crowds on machines of their own, and a byte scale that the network carries, does `peak-region` stay within 0.5 dB of its simulation at true speed? If not, does the loss follow the machines' stolen CPU, or their network?
+**The question,** written before the run: with the crowds on machines of their own, and a byte scale that the network carries, does `peak-region` stay within 0.5 dB of its simulation at true speed? If not, does the loss follow the machines' stolen CPU, or their network?
 One machine of 32 cores cannot say. The region needs over 42, and a network that holds up all of a machine's packets at once cannot be had there.
 
 Edges of four cores turned out to be short of CPU, so **the question for a second, last loan** is whether the gap closes when they have eight.
@@ -190,7 +190,7 @@ The very first run's crowd was short of CPU. **Regrants miss their limit of 100 
 
 ## At real size, with crowds beside their sites
 
-**The questions,** written before any machine was borrowed. The region above missed its gate of 0.5 dB, but the whole peak is now wanted anyway, to show [where its time goes](where-the-time-goes.md).
+**The questions,** written before the run. The region above missed its gate of 0.5 dB, but the whole peak is now wanted anyway, to show [where its time goes](where-the-time-goes.md).
 
 1. At real size and true speed, with today's faults, does the peak keep its promises, and which machines finish each phase last? It sends about 800 Gbps and takes some 600 cores, so it needs a machine for each site. One region of 15 comes first, to try the meters.
 2. Does the loss of a site follow the CPU that its host takes? Only many machines give a spread of that.

@@ -1,4 +1,4 @@
-# Tests that were replaced for version 0.6.0
+# Tests that were replaced, and who checked them
 
 **Problem.** The control log, the cache's redesign and the new test runner changed or deleted over a hundred tests. A rewritten test can pass because it asks less. So a model that had not written the changes read the difference from 0.5.0 of every test, scenario and checker, and broke the product on purpose.
 
@@ -134,10 +134,9 @@ The redesign deleted or renamed about 220 of 2,746 test methods. Each change was
 | `WarmPlanTest.aWarmShowKeepsItsRoom…` | Only the command's refusal keeps that room, so a site that is silent at the order can lose it |
 | `RouterTest`, `drained-machine-closes-site-to-router.py` | A machine that is down or drained leaves its places unused. The case needs a capacity of 40, not 20 |
 | `WholeSiteStoriesTest` | A full site admits 12, 18 or 16 viewers, not 25. A parted one fills 41 or 54 of its 80 places, and needs a later crowd for the rest. Fixed shares cost that, and the counts are exact |
-| Map edits in random schedules, `OverbookedLinkTest` | They set shares directly, so no edit can overbook a link there. `ShareFollowerTest` has lagging edits, without faults of the network |
-| `DeleteWatchTest` | 260,000 deletes now only pass through the log's changes and a snapshot. No test sends them to a site |
+| Map edits in random schedules, `OverbookedLinkTest` | They set shares directly, so no edit can overbook a link there. `ShareFollowerTest` checks the sum of the shares under faults, but with no viewers and no grants |
 | `DeletedShowsTest`, `TraceStoresIT` | A restore of an earlier release's backup exits with 3 where it decided by itself. Deletes and restores need the log |
-| `RunIT`'s steering crash, eased for 0.6.1 | It still allows 25 s for 7. A new twin crashes the host amid a move |
+| `RunIT`'s steering crash, eased for 0.6.1 | It still allows 25 s for 7. A new twin crashes the host amid a move, and `CrashCountsTest` holds the 7 s in virtual time |
 | `BrowserViewerIT`'s frozen site, eased for 0.6.1 | It still waits until that site is not short of CPU |
 | `BrowserViewerIT`'s balancer, eased for 0.6.1 | It still has warm neighbors and a small picture. Without them it failed one whole run of two: the page had left its first site early, and the rigged balancer kept it away. That is now rigged only once the page plays there, and the one move is counted from then |
 | `TrialsTest`, schedule 1,082 | It is unchanged, but passes by chance. Three of its six draws fail, so it is also among `SecondFaultTest`'s expected failures |
@@ -156,6 +155,8 @@ Two tests that are new in 0.7.0 were eased after they failed. `UntiledRivalIT` p
 | `LostTicketStoriesTest` | A sale with no note of an origin's return. Also eight lost revocations, which had been lowered to seven |
 | `HeldCopiesTest.aCopyThatBrokeOffIsNotHeld…` | The half copy before an origin's first start, once the product was mended |
 | `ErasuresTest`, `TraceStoresIT`, `CommittedMapTest`, `ClockExchangeTest`, `HeldReportsTest` | Look-alike names, a count over two shows, `revoke` with an old file, a time after the first round, and a total that stands while a viewer dials again. Each had been dropped in the redesign |
+| `DeleteWatchTest`'s 260,000 deletes | In `ErasuresTest` they reach a follower that runs, one that was down and one with an empty disk, in virtual time |
+| Edits of a site's shares under faults | `ShareFollowerTest.alsoThroughCutsPausesCrashesAndOldDisks` plays them on the real log. All four seeds fail if a machine takes a share before it has caught up, and again if it ignores the confirmed map |
 
 ### Replaced or lapsed
 
@@ -298,3 +299,22 @@ A second reader found these as strict, and did not see the line in `KeysTest`.
 | Old | Successor | Verdict |
 |---|---|---|
 | The conformance judge `one_site`, which took a packet's least delay as 0 | The same, told the delay that the campaign's network adds each way | As strict: a pair that it cannot prove apart still fails. It could not decide a gap under the mean of two round trips, and so failed `upkeep` on 1 of 3,718 handovers. Its bounds are now a few ms wide, so it also proves more overlaps, and a delay that is too high fails as "no steady clock" |
+
+## A second reading of the last changes
+
+An independent model reader that wrote none of these read each. It ran only the tests that it then changed.
+
+| Change | Verdict |
+|---|---|
+| `b5fee5af2`, the judge of handovers is told the delays | As strict. The delay line holds every packet for at least that long, in both directions, so the tighter bounds are true ones |
+| `8f92fb005`, the checker's line `place` | As strict. A start that broke `order` now breaks `base_deadline`, and the line counts once, only for a place that the showing has not passed |
+| `206e52226`, a piece's mark | No check changed. Three tests are new |
+| `b4ee214e1`, the probe of the eyes | As strict. It passes over only the upload of a canvas, which holds no cells |
+| `392101183`, `WrongClocksIT` loads libfaketime itself | As strict. If the library did not load, two of its tests would pass on true clocks, but the first measures the 20 minutes and would fail |
+| `9ab2f28ec` and `0755d299e` | Stricter, as their rows above say |
+| `ConcertIT` counts frames with `-fps_mode passthrough` | Stricter. The count is the same, and ffmpeg can no longer fill a gap with copies. It does not hold the first frame's time, which is late by the B frames' delay |
+| `MonitoringIT`, each Prometheus has storage of its own | As strict. An earlier one's samples can no longer meet a wait |
+| `UnnoticedCrashTest` played draws 137 to 168 in place of 0 to 31 | **Weaker, and restored.** It begins at 137 and goes round all 260, until one fails |
+| `CamerasIT` took any frame from 13 on for frame 15 after a seek, and 11 to 15 for 13 to 15 after a switch | **Weaker, and restored.** Chromium 156 showed frame 15 in each of 11 runs. Repeating it also found [a bug](bugs/plain-switch-shows-first-frame.md) |
+
+The other rows of [What is still weaker](#what-is-still-weaker) stay. Most are promises that the product has narrowed, and three are waits on real processes, whose old form fails by chance. In `StoriesTest`'s pause the last grant comes at 7.98 s for a bound of 8. The record does not say which tile a grant brought, so no bound was found that is not fitted.

@@ -102,7 +102,7 @@ With the H.264 settings of 0.5.0, the footage scored 42.81 dB where it now score
 
 Viewers were ready later in each pair. Which fix costs that is not known.
 
-The same was repeated with 6fe38c1a, on a quiet host. Every promise held, but one clearing passed the brief's 50 ms, and was not traced.
+The same was repeated with 6fe38c1a, on a quiet host. Every promise held, but one clearing passed the target of 50 ms, and was not traced.
 
 | Version | `worst5_db` | Edge's cores | Edge's MB | Slowest clearing, ms | Slowest regrant, ms | Median until ready to play, ms |
 |---|---|---|---|---|---|---|
@@ -113,7 +113,7 @@ The same was repeated with 6fe38c1a, on a quiet host. Every promise held, but on
 | 0.6.0 | 36.24 | 1.95 | 1,661 | 7 | 83 | 110 |
 | 0.6.1 | 36.24 | 2.19 | 2,612 | 7 | 96 | 111 |
 
-Twice more, in the same way. The checker passed every run, but each version had one regrant over the brief's 100 ms, which was not traced.
+Twice more, in the same way. The checker passed every run, but each version had one regrant over the target of 100 ms, which was not traced.
 
 | Version | `worst5_db` | Edge's cores | Edge's MB | Slowest clearing, ms | Slowest regrant, ms | Median until ready to play, ms |
 |---|---|---|---|---|---|---|

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
 record Master(FilmFrames frames, VideoFormat format, int seconds, Digest recipe) {
   private static final Pattern SSIM_OF_ALL_PLANES = Pattern.compile("All:(-?[0-9.]+)");
 
-  /** What the cache books for a second of a stream: the brief's 5 Mbps. */
+  /** What the cache books for a second of a stream: a viewer's usual 5 Mbps. */
   private static final long BYTES_A_SECOND = 625_000;
 
   /**
