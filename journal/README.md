@@ -106,6 +106,7 @@ the fix, what was tried in vain, and its test.
 | [Revocations in the log](revocations-in-the-log.md) | A sale waits for a read; the numbering for the upgrade; dropping revocations under wrong clocks |
 | [Catalogue in the log](catalogue-in-the-log.md) | A copy is known by its date, and a new prefix fences a paused deleter |
 | [Checking the log from outside](control-history-check.md) | Histories of real processes under faults, and what they found |
+| [The outside check of 0.7.0](outside-check-0.7.md) | What was promised, recorded and found, and on which commit |
 | [Narrow origins](narrow-origins.md) | Classes of fetches, a window that follows the delay, and a price for missing tiles |
 | [Refuges](refuges.md) | Sites in other regions, their ranking, and the player's order |
 | [Grey site](grey-site.md) | A site counts the ticks that it skips |

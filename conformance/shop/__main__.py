@@ -15,7 +15,7 @@ from conformance.machines import isolation
 from conformance.shop import events, films, judges, play, stories, watching
 
 LUMEN = Path(__file__).parents[2] / "lumen"
-TIMED = ["terms", "groups", "shares"]  # these judge deadlines, and so run alone
+TIMED = ["terms", "groups", "shares", "mirror"]  # these judge deadlines, and so run alone
 
 
 def _parser() -> argparse.ArgumentParser:
@@ -49,8 +49,10 @@ def verdicts(story: str, folder: Path, ledger: list[events.Event]) -> dict[str, 
     found["order"] = media.order(replace(seen, record=unmoved))
     if story == "shares":
         return found | {"links": watching.links(seen, ledger)}
-    manifest = next(folder.glob("shows/*/manifest")).read_bytes()
     found["link_capacity"] = capacity.link_capacity(seen)
+    if story == "mirror":
+        return found
+    manifest = next(folder.glob("shows/*/manifest")).read_bytes()
     found["terms"] = judges.terms(ledger, films.key_segments(manifest))
     found["erasures"] = judges.erasures(ledger)
     if story == "groups":

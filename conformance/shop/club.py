@@ -2,8 +2,10 @@
 
 import itertools
 import json
+import os
 import shutil
 import signal
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,6 +24,7 @@ from conformance.shop.events import Ledger
 SITES = ["s1", "s2", "s3"]
 SECOND_GROUP = FURTHER[1:]
 NODES = REGISTRARS + STORES + ORIGINS + SITES
+SAMPLE_EVERY = 16
 
 
 class Club:
@@ -94,6 +97,22 @@ class Club:
     def on_sale(self, title: str) -> bool:
         order = {"show": title, "viewers": ["buyer"]}
         return self.desk.ask("tickets-token", "/v1/tickets", order)[0] == 200
+
+    def cached(self, title: str, site: str) -> float:
+        """For what share of the show's segments the site's files hold a piece of the base layer."""
+        packs = list((self.out / "shows" / self.desk.ids[title]).glob("*/0.pack"))[::SAMPLE_EVERY]
+        pieces = [pack[len(pack) // 4:][:16] for pack in map(Path.read_bytes, packs)]
+        others = [show for name, show in self.desk.ids.items() if name != title]
+        files = []
+        for folder, inner, names in os.walk(self.bed.data(site) / "cache"):
+            inner[:] = [name for name in inner if name not in others]
+            for name in names:
+                with suppress(FileNotFoundError):  # the site is deleting it
+                    files.append(Path(folder, name).read_bytes())
+        return sum(any(piece in file for file in files) for piece in pieces) / len(pieces)
+
+    def is_cached(self, title: str) -> bool:
+        return any(self.cached(title, site) for site in SITES)
 
     def watch(self, roles: list[Role]) -> None:
         self._audience.append(Crowd(self.bed.operator.cluster, self.out, roles))

@@ -1,5 +1,6 @@
 """The runs. In each, a feature meets a fault or another feature, while viewers watch and knock."""
 
+import shutil
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -190,14 +191,59 @@ def shares(club: Club) -> None:
     club.read_back()
 
 
-def _cached(club: Club, title: str) -> list[str]:
-    """The sites whose files hold a piece of the show's base layer."""
-    pack = (club.out / "shows" / club.desk.ids[title] / "0/0.pack").read_bytes()
-    piece = pack[len(pack) // 4:][:12]
-    return [site for site in SITES if any(
-        piece in path.read_bytes() for path in club.bed.data(site).glob("cache/**/*")
-        if path.is_file()
-    )]
+def _set_origin_links(club: Club, mbps: int) -> None:
+    for origin in club.file["origins"]:
+        origin["link_mbps"] = mbps
+    club.write()
+    club.desk.operate(0, "map apply")
+
+
+def _unpublish_in_mid_copy(club: Club, title: str, how: str, site: str) -> None:
+    desk = club.desk
+    club.stock_synthetic(title)
+    desk.wait_for(f"{site} begins to copy {title}", lambda: club.cached(title, site), 120)
+    club.harm(how, site)
+    desk.note("it is in mid-copy", club.cached(title, site) < 1, str(club.cached(title, site)))
+    holder = desk.sell(f"of-{title}", title)
+    desk.unpublish(title)
+    desk.holders.append(holder)
+    club.recover()
+    club.settle()
+    desk.wait_for(f"no site holds {title}", lambda: not club.is_cached(title))
+
+
+def mirror(club: Club) -> None:
+    """Shows are unpublished while sites copy them. One comes back, and plays with no origin."""
+    desk, titles = club.desk, {"pause": "first", "cut": "second", "kill": "third"}
+    club.lay_out(0.02, 200)
+    club.stock_synthetic("stage", seconds=360)
+    club.found()
+    desk.operate(0, "warm", "stage")
+    _set_origin_links(club, 60)  # a copy then lasts long enough to be interrupted
+    desk.enrol(desk.sell("kept", "stage"))
+    club.watch(_fans(club, 18))
+    desk.open()
+    for (how, title), site in zip(titles.items(), desk.random.sample(SITES, 3)):
+        _unpublish_in_mid_copy(club, title, how, site)
+    _set_origin_links(club, 6000)
+    show = desk.ids["first"]
+    shutil.copytree(club.out / "shows" / show, club.bed.folder / "shows/.incoming" / show)
+    desk.keep("first", "--wait")
+    desk.note("all sites hold it", all(club.cached("first", site) == 1 for site in SITES))
+    club.settle()
+    late = [
+        Role(desk.sell(f"late{number}", "first"), desk.random.randrange(200) * 1000)
+        for number in range(18)
+    ]
+    club.harm("kill", *ORIGINS)
+    club.watch(late)
+    time.sleep(10)
+    club.harm("kill", desk.random.choice(SITES))
+    time.sleep(12)
+    club.recover()
+    club.settle()
+    desk.note("the others have not come back", not any(map(club.is_cached, ["second", "third"])))
+    club.read_back()
 
 
 def _take_back(club: Club, turn: int) -> None:
@@ -239,7 +285,7 @@ def undo(club: Club) -> None:
     club.watch(_fans(club, 6, honest=False))
     desk.open()
     desk.wait_for("sites hold the shows", lambda: all(
-        _cached(club, title) == SITES for title in CAMERAS
+        club.cached(title, site) for title in CAMERAS for site in SITES
     ), 120)
     desk.operate(0, "traces backup", "--out", str(bed.folder / "traces"))
     backup = club.image("monday")
@@ -254,7 +300,7 @@ def undo(club: Club) -> None:
     club.restore("monday", *(node for node in NODES if node != keeper), "keys")
     club.recover()
     club.settle()
-    desk.wait_for("no site holds crowd", lambda: not _cached(club, "crowd"))
+    desk.wait_for("no site holds crowd", lambda: not club.is_cached("crowd"))
     desk.operate(0, "traces restore", str(bed.folder / "traces"))
     _read_reports(club)
 
@@ -285,7 +331,7 @@ def undo(club: Club) -> None:
     club.recover()
     club.settle()
     _read_reports(club)
-    desk.wait_for("no site holds either", lambda: not any(_cached(club, it) for it in CAMERAS))
+    desk.wait_for("no site holds either", lambda: not any(map(club.is_cached, CAMERAS)))
     desk.note("neither is on sale", not any(map(club.on_sale, CAMERAS * 4)))
 
 
@@ -340,5 +386,5 @@ def gate(club: Club, new: Path) -> None:
 
 
 STORIES: dict[str, Callable[[Club], None]] = {
-    story.__name__: story for story in (terms, groups, shares, undo)
+    story.__name__: story for story in (terms, groups, shares, mirror, undo)
 }

@@ -1,0 +1,46 @@
+# The outside check of 0.7.0
+
+The product's tests were written with its code, and mostly try one feature at a time. So a model tester that had written none of the product listed what the brief and the manual promise, recorded what clients send and get back while nodes fail under load, and judged those records.
+
+- **Promised:** [`PROMISES.md`](../conformance/PROMISES.md) has each promise with its judge, or says that it has none.
+- **Recorded:** every message that a viewer gets, every sale, denial and command with its answer, every try of a ticket at a door, and every tile and base frame that the Java player displays. [The suite's page](../conformance/README.md) has the commands.
+- **Machine:** six cores of a 32-core virtual machine whose other cores were busy. That carries 270 viewers, which is half of the campaign's default. The sites' links shrink with the audience, so they are as full.
+
+## Where the new features meet
+
+| Meeting | Story of the shop check |
+|---|---|
+| The gate and a restore | `gate` |
+| Shares and an edit of the map | `shares` |
+| The mirror and an unpublishing | `mirror`, and `undo` with restores |
+| A long GOP and a failover | `terms` |
+| A switch of cameras and a revocation | `terms` |
+
+At first no story unpublished a show that a site was still copying, or played from the mirror alone, so `mirror` was added. Five of the shop's judges had never been shown a bad record: `displays`, `pictures`, `links`, `groups` and `steps`. `test_watching.py` now does that, and all five rejected what they should.
+
+## What it found
+
+| Find | How it showed | Cause |
+|---|---|---|
+| Warming waited for full owners | `upkeep`: `warm` took 32.7 s of the 17 that it may, and 29.3 s at d8a167d13 | Its progress halted for 3 s at a time, while the other sites gave 3 MB of 235. Each batch waited for owners that had no link to spare, and then went round them for only 0.5 s. After the fix it took 13.6 s |
+| A switch of cameras could stall | `terms`: one of twelve players stalled for 2.6 ms, just after a switch at a segment's end | The switch asked whether the next segment had come, and not whether it could be decoded yet |
+| A refunded viewer played on for 10.4 s, of the 10 that the judge allows | `terms`: it switched cameras every 4 s, with one site down. No site served it meanwhile | Each switch made the player forget that sites had refused its ticket, so it played out its buffer |
+| A prepared player was charged a stall | `terms`: four players, for 0.5 to 19 ms at their first frame | [Found separately too](bugs/prepared-player-stalls-at-start.md) |
+
+## The runs
+
+Each was played once on each commit that is named.
+
+| Commit | Played | Outcome |
+|---|---|---|
+| 543747f15 | The plan `upkeep` | **Failed** `operations` |
+| 543747f15 | The plans `steering`, `machines`, `owners`, `erasure`, `random-1` and `withdrawals` | Passed |
+| 543747f15 | The story `terms` | **Failed** `denials` once in 2,288 tries, and `displays` for five players |
+| 543747f15 | The stories `groups`, `shares`, `undo` and `gate` | Passed |
+| 16342b720 | The plan `upkeep`, and the story `mirror` | Passed |
+
+## A wrong turn
+
+The first `mirror` kept the origins narrow to the end, at 2.4 Mbps in all after the byte scale. `publish --wait` then did not end in 90 s. The manual promises no time for it, and at that scale a segment's index is five times its base layer, so the story now widens the origins first.
+
+That leaves one thing unexplained. In a rerun with a site that had just restarted, the origins sent 19 MB while the sites' mirrors grew by about 8 MB. A later run sampled every node, and there all that the origins sent reached a disk, but in that one the origins were wide again by then.
