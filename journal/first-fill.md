@@ -40,7 +40,7 @@ The gain belongs to a site that fills within seconds, as at a premiere and in ev
 **What it broke.** A site whose ten viewers all lose packets takes its network for full, and so sells out at a thirtieth of its link. It learns better only by sending nothing but the base layer, which the filling prevented: a later crowd got as little as 0.71 of its usual rate, in five seeds. So a link that has shrunk does not fill, which gives 0.92 to 1.00, against 1.00 before. The fuller buffers also exposed a late resume: a viewer that had lost its second site waited 3.06 s behind six newcomers with less in hand. Ranking it as if it had 3 s ended that, and the one failing draw of 64 in `UnnoticedCrashTest` too.
 
 **Why it is not in the product.** On five films that nothing was tuned on, with both kinds of heads on half the link, it took `worst5_db` from 42.29 to 42.37 and the worst frames from 40.16 to 40.27. Those runs also lacked credit's allowance for hard pictures, which is worth about 0.06 dB; without it, inflated bids gained 0.55 dB and not 1.02. But with it, draw 13 of `LateStartsTest.norShouldTheyBehindOriginsThatStateNoRate` has a third segment 0.13 s late, where no stall is allowed.
-That is probably chance: such a stall came in 1 of 176 draws without it and 2 of 148 with it, and this one stayed when the filling was stopped in a failover, or for want of CPU. The cause is a crash beside a site of one slow core, so mend that first. Commit `06ad0e239`, on the branch `w/bidding-first-fill`, has the change with its tests.
+That is probably chance: such a stall came in 1 of 176 draws without it and 2 of 148 with it, and this one stayed when the filling was stopped in a failover, or for want of CPU. The cause is a crash beside a site of one slow core, so mend that first. A later attempt to bring in this and [the timing of a lot](own-links.md#two-faults-in-the-timing-of-a-lot) failed `NarrowNetworkTest` at seed 221. The change's commit was not kept, so this entry is all that remains of it.
 
 **A search of all constants at once.** We then drew 30 constants of the auction and the predictor at random, each high or low, for 360 runs, and fitted a plane. That gives each effect to 0.012 dB, for a tenth of the runs that one change at a time needs.
 No constant was worth over 0.08 dB, and 216 more runs further down the slope were all worse. The constants are at a flat top, and more tuning is wasted.

@@ -146,7 +146,7 @@ The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosin
 
 ## On the held-out films
 
-**The goal is missed.** At 4K the share fell from 0.55 to 0.53, and from 0.57 to 0.55 with decoders of 960 frames a second. That includes changes to the player, and one to the auction that was then left out (commit 06ad0e239). Without that one, a sample of the rows puts it at about 0.55, so the gain at the point of matching is small, and this entry has no whole measure of the encoder by itself. The base layer can go no lower: on slow decoders the worst 1% of frames is only 0.25 to 0.5 dB over 0.6.1's in the club and the fireworks, where it was 1.9 to 3.2. Without the auction's change it is already too low: in three of the five rows that were run again, the worst frames are up to 0.45 dB under 0.6.1's.
+**The goal is missed.** At 4K the share fell from 0.55 to 0.53, and from 0.57 to 0.55 with decoders of 960 frames a second. That includes changes to the player, and one to the auction that was then left out ([the first fill](first-fill.md), whose commit was not kept). Without that one, a sample of the rows puts it at about 0.55, so the gain at the point of matching is small, and this entry has no whole measure of the encoder by itself. The base layer can go no lower: on slow decoders the worst 1% of frames is only 0.25 to 0.5 dB over 0.6.1's in the club and the fireworks, where it was 1.9 to 3.2. Without the auction's change it is already too low: in three of the five rows that were run again, the worst frames are up to 0.45 dB under 0.6.1's.
 
 **The pictures.** A model looked at one frame of the orchestra, four tiles wide. Level 2 could hardly be told from the untiled stream, and no seam showed. The base layer is poor. Faces are smears and far players vanish, but the hall and the places of people are right, and the sharpening shows no rings.
 
@@ -157,7 +157,7 @@ The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosin
 
 Shows of 0.6.1 and of the encoding before this one were damaged, and mended byte for byte.
 
-## Left
+## What is left
 
 | | Link saved | Work |
 |---|---|---|

@@ -59,7 +59,7 @@ On a full site with round trips of 200 ms, `worst5_db` fell by 0.02 dB, and on W
 
 ## Two faults in the timing of a lot
 
-**The fixes below are not in the product yet.** They are on the branch `w/bidding-slow-links`, at commit `e5557879b`, with the removal of credit's allowance for hard pictures. Any change of timing redraws the simulator's pinned faults, and there three failed and were not traced: schedule 1082 of `TrialsTest`, `NarrowNetworkTest.soIsOneOfFiveSecondsBehindAQueueThatOverflows`, and the proof in `StoriesTest` that wild clocks give double grants.
+**The fixes below are not in the product, and their commit was not kept.** It also removed credit's allowance for hard pictures, which was later done by itself. Any change of timing redraws the simulator's pinned faults, and there three failed and were not traced: schedule 1082 of `TrialsTest`, `NarrowNetworkTest.soIsOneOfFiveSecondsBehindAQueueThatOverflows`, and the proof in `StoriesTest` that wild clocks give double grants. A later form failed `NarrowNetworkTest` at seed 221. The second fault is [an open bug](bugs/first-second-is-poor.md), and shows on fast links too.
 
 The still head's loss had a plainer cause than the rim, and a print of one viewer's sales showed it.
 

@@ -17,5 +17,11 @@
       <artifactId>lumen-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

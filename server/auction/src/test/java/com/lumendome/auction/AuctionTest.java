@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.lumendome.auction.FakeSite.Viewer;
 import com.lumendome.media.Grid;
+import com.lumendome.testing.KnownBug;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -108,6 +109,18 @@ class AuctionTest {
     slow.linkBytesPerSecond = BASE + 300_000;
     site.run(10_000);
     assertThat(slow.bytes).isBetween(1_000_000L, 3_000_000L);
+  }
+
+  @Test
+  @KnownBug(journal = "first-second-is-poor", failsWith = "level on the fast link")
+  void aLinkThatProvesFastBetweenABidAndItsSaleIsSoldTheTopLevel() {
+    Viewer viewer = site.join("ann", _ -> view(24, 12, 1));
+    viewer.linkBytesPerSecond = BASE + 200_000;
+    site.run(3_275);
+    assertThat(viewer.level(3, 30)).isZero();
+    viewer.linkBytesPerSecond = 1e8;
+    site.run(725);
+    assertThat(viewer.level(3, 30)).as("level on the fast link").isEqualTo(Grid.TOP_LEVEL);
   }
 
   @Test
