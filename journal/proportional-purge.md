@@ -55,7 +55,7 @@ Two checks were made once, before that last change. A folder of 0.5.0 went throu
 
 With 2,000,000 chunks of 40,000 viewers, a store has 2.4 GB. It refilled in 58 s, exported in 33 s, erased a viewer in 4.9 s, and one show of ten in 38 s.
 
-17,000,000 chunks, about 20 GB by proportion, were tried once, at commit `00291ea66` on 32 idle cores. `bench trace-stores --folder` kept the stores between the steps.
+17,000,000 chunks, taken for 20 GB by proportion, were tried once, at commit `00291ea66` on 32 idle cores. `bench trace-stores --folder` kept the stores between the steps.
 
 | Step | Seconds | If linear from 2.4 GB |
 |---|---|---|
@@ -69,4 +69,21 @@ The stopped step printed nothing, so the refill's own time is not known. The era
 
 By reading, there is one cliff ahead. A refill reads chunks in the order of their upload, which goes round all viewings of a showing. The engine keeps 1,024 tables of 32 MB open, so past 32 GB of one showing most reads would open a table.
 
-**Question for separate machines.** Did that refill hang, or was it only slow? Three stores of 20 GB do not fit on the one machine's disk, so each gets a machine of four cores, and a fourth uploads.
+## A refill of 20 GB
+
+**Question.** Did that refill hang, or was it only slow? Three stores of 20 GB do not fit on the one machine's disk, so each gets a machine of four cores, and a fourth uploads.
+
+**It was only slow.** The stores were of commit `543747f15`, with the benchmark's chunks and JVM options, on AMD EPYC machines with 16 GB of memory. One was killed and started with an empty folder, while nothing was uploaded. This is one run.
+
+| Step | Chunks | Seconds | Chunks a second |
+|---|---|---|---|
+| Fill | 17,000,000 | 465 | 36,500 |
+| Fill further, to 20.7 GB a store | 5,000,000 | 138 | 36,300 |
+| **From the empty store's launch until it was ready** | 22,000,000 | **663** | 33,200 |
+| Read that store back over the network; every chunk was there and true | 22,000,000 | 614 | 35,800 |
+
+- The store of 2.4 GB refilled 34,500 chunks a second, so the time for a chunk has grown by 4%.
+- **The proportion was wrong.** A chunk takes 0.94 kB at rest, so 17 million are 16 GB and not 20. The small store's 1.2 kB probably included its log and tables that awaited compaction. Counted in bytes, the refill therefore slowed from 41 to 31 MB/s.
+- At these rates the stopped step needed 510 s for its refill and 470 s to read back, which is more than its 900.
+- **One peer sends about 20,500 chunks a second,** with half a core, and with no core full at either end. Both sent for the first 400 s, at 41,000 together. Then one had finished, and the other sent the last quarter alone. An even split would take 540 s; more needs more in flight from each peer, we suppose.
+- The cliff at 32 GB of one showing was not reached.

@@ -41,6 +41,17 @@ Scenarios had every ticket beforehand. With `ticket_us`, a viewer buys its own a
 | Real, 3,500 viewers at two sites, on ten idle cores | 300 | 1,264, 2,514 | 600 of 6,749 deadlines |
 | `join-rush-tenth.yaml`, real: 20,000 viewers at six sites, on 32 idle cores | 1,700 | 2,389, 3,006 | 10,778 viewers had no picture when they left after 3 s |
 
-**The real goal is missed.** In the last run the crowds ran up to 1.5 s late, and the edges used only 12 cores, so the rig is at least part of it. Each viewer makes two handshakes, one to be routed and one to play, and the crowd pays its side of both. Sales, handshakes and the crowd's own work were not timed apart; that comes first. A ticket's own list of sites would save the first handshake.
+**On one machine the real goal is missed.** In the last run the crowds ran up to 1.5 s late, and the edges used only 12 cores, so the rig is at least part of it. Each viewer makes two handshakes, one to be routed and one to play, and the crowd pays its side of both. Sales, handshakes and the crowd's own work were not timed apart; that comes first. A ticket's own list of sites would save the first handshake.
 
 In the simulated run only 65% of the trace chunks were saved when it ended, after 14.5 s. Why was not looked into.
+
+## On separate machines
+
+Both scenarios were then played on separate machines, once each. **The runs' files were not kept,** so these results are as they were reported at the time, and cannot be checked again. Their times to a first picture, and the cause of the misses, are not known.
+
+| Run | Joins a second | Result |
+|---|---|---|
+| `join-rush-tenth.yaml`, with the crowds on machines of their own | 1,700 | It passed |
+| `machines/join-rush-whole.yaml` | 17,000 | 662 of 393,000 deadlines were missed |
+
+That points to the crowd's lack of CPU as the cause of the tenth's failure on one machine.

@@ -105,3 +105,18 @@ Nobody is routed or steered, so the full sites keep their crowds, and the simula
 | Missed deadlines, of a million | 4 | not judged |
 
 The other promises held. The misses were in the premiere's first second, by up to 0.34 s. The 82 unharmed sites with under 2% stolen lost 1.1 dB at the median.
+
+## What stands in the way of twice the limit
+
+Work on speed stopped here.
+
+| Phase | Typical | Twice the limit | What is in the way | What would move it |
+|---|---|---|---|---|
+| Steady play | 3.4 cores for 10 Gbps | 1.5 | A server that only encrypts and sends takes 1.4 by itself. An edge also takes bids, runs the auction and reads its disk: computing and disk were 15% of the machines, beside 19% for sending | The TLS library's wrapper and copy cost as much as its cipher. Records sealed in place saved 11% in a prototype, at the price of security code of our own. Nothing that we know of reaches 1.5 |
+| Regrant | 19 ms | 4 ms | A bid waits for the next tick. In the tail, a tick wakes all threads at once, and they waited for a core as long as they ran | The tick was [already halved](short-tick.md), to 12.5 ms. The limit needs a clearing for each bid |
+| Failover | 1,220 ms | 240 ms | The limit assumes that a crash is known at once. A silent crash is known only by silence, which a dropout of Wi-Fi also gives, and in a lost region the next sites are dead too | A player that gave up sooner would move needlessly on poor links. It is well within the promised 3 s, so it was left |
+| Sale | 17 ms | 8 ms | Not traced. The origins were 83% idle, so it is waiting and not work | It is a tenth of a join, so it was left |
+| Saving a chunk | 374 ms | 80 ms | Not traced. The stores' machines were 59% idle | No viewer waits for it, so it was left |
+| First sharp view | 18 ms | 0 ms | Its slowest 1%, at 788 ms, were on slow machines with more work | Steering, which this run lacked |
+
+The picture's 3.3 dB are a separate matter. A wider network between the machines would show how much of that is the rig's. The 1.7 dB at sites that named only their link are not explained.
