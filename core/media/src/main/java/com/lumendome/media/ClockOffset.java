@@ -38,9 +38,4 @@ public final class ClockOffset {
   public long mostUs() {
     return mostUs;
   }
-
-  /** It is exact if the quickest way there takes as long as the quickest way back. */
-  public long likeliestUs() {
-    return leastUs + (mostUs - leastUs) / 2;
-  }
 }

@@ -64,10 +64,6 @@ public final class Synthesizer {
     }
   }
 
-  public int segments() {
-    return shares.length;
-  }
-
   public int size(int segment, int tile, int level) {
     double bytes = Grid.sphereBytes(level) * byteScale * shares[segment][tile];
     return Math.max(MIN_TILE_BYTES, (int) Math.round(bytes));

@@ -31,7 +31,7 @@ public final class LinkSlice {
     grantedBytes += bytes;
   }
 
-  /** See {@link LinkBudget#spendOnOverhead}. */
+  /** Framing, control messages and retransmissions are known only later, so the next tick pays. */
   void spendOnOverhead(long bytes) {
     owed += bytes;
   }
