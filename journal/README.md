@@ -83,7 +83,7 @@ the fix, what was tried in vain, and its test.
 | [A cheaper crowd](cheaper-crowd.md) | Drive the stock TLS engine through two buffers, and replay bids that are judged afterwards |
 | [Noisy hosts](noisy-hosts.md) | A paused edge loses only sharp tiles, about as many as its idle link; a starved crowd makes the stalls |
 | [Fleet at real size](fleet-at-real-size.md) | One command on each machine, with each crowd beside its site; and what 120 sites broke |
-| [Layout](layout.md) | Four folders, a server jar without the lab, and the node in nine layers |
+| [Layout](layout.md) | Four folders, a server jar without the lab, the node in nine layers, and the size of 0.7.0 |
 | [An origin's cost for a tile](origin-bundles.md) | A bundle is one task until it is slow, one request to a bucket covers a pack's rows, and packs that many sites want are kept |
 | [Fleet](fleet.md) | Slowed clocks on one machine, and five runs on separate ones |
 | [Viewers' experience](viewers-experience.md) | The player scores its own view, every report is whole, and sites learn of deletes from the trace stores |

@@ -32,3 +32,31 @@ The same list then drove the move: 1,079 files changed, and 1,064 classes and me
 | Test fixtures in `src/fixtures` | A test jar cannot be built when tests are skipped, as the launcher's build does |
 
 **What it cost.** Splitting a package makes its insides public. The player's are left out of its Javadoc, but a program can now reach them. The packages within the player, the simulator, the rig and the origin still refer to each other both ways.
+
+## The size of release 0.7.0
+
+The goals were a product no longer than 0.6.1's, no package of over 30 files, and no class name used twice. **The first is missed, by 12%.** The product is every text file under `src/main` in `core`, `client` and `server`:
+
+    git grep -I -c '' COMMIT -- core client server | grep /src/main/ | awk -F: '{n += $3} END {print n}'
+
+| | 0.6.1, `06140673` | 0.7.0, `ac88467c9` |
+|---|---|---|
+| Lines of the product | 117,596 | 131,689 |
+| Of them in `server` | 97,252 | 109,475 |
+| In `client` | 16,690 | 17,814 |
+| In `core` | 3,654 | 4,400 |
+| Files in the largest package, with the lab's | 51 | 29 |
+| Class names used twice, with the lab's | 6 | 0 |
+
+The last two rows leave tests out, as `ModuleBoundariesTest` does. With them one package has 33 files, and five names are used twice.
+
+The packager grew by 2,900 lines, the commands by 2,400 and the origin by 1,600. Imports grew by 1,800 in all, partly since packages were split.
+
+**Dead code is not the cause.** A search of the compiled classes for methods that nothing calls removed four, and one class of the lab. A search for repeated runs of six lines found, at the top of its list, only declarations of fields and options. These stay:
+
+| What | Why |
+|---|---|
+| Unused members of the player's interface, such as `VideoClip.MIME_TYPE` | Applications may call them |
+| About 20 members of the servers that only tests call | Each is a few lines, and a test's way to a state |
+| The form of `SiteReport` that 0.6.0 reads | A site of 0.6.1 begins with it, so it must still be read. It need not be sent, but that change could move the simulator's seeded faults, and was not tried |
+| Readers of old tickets, keys, folders and backups | Stored data of every release must open |
