@@ -104,6 +104,7 @@ public final class SiteConnection {
   private final long[] bidSentAtUs = new long[REMEMBERED_BIDS];
   private int bids;
   private long cutOffSinceUs = NEVER;
+  private boolean seated;
   private boolean askedToLeave;
 
   /** Whether its last beat showed that the player's bids no longer reach it. */
@@ -131,6 +132,7 @@ public final class SiteConnection {
     delivered = false;
     badTiles = 0;
     cutOffSinceUs = NEVER;
+    seated = false;
     askedToLeave = false;
     deaf = false;
   }
@@ -213,6 +215,7 @@ public final class SiteConnection {
   public OptionalLong beat(Beat beat, long nowUs) {
     burst = new LinkMeter.Burst(nowUs);
     cutOffSinceUs = beat.standing() == Standing.CUT_OFF ? Math.min(cutOffSinceUs, nowUs) : NEVER;
+    seated = beat.standing() == Standing.SEATED;
     askedToLeave = beat.leave();
     if (!isRecent(beat.echo())) {
       return OptionalLong.empty();
@@ -237,6 +240,10 @@ public final class SiteConnection {
 
   public long cutOffForUs(long nowUs) {
     return cutOffSinceUs == NEVER ? 0 : nowUs - cutOffSinceUs;
+  }
+
+  public boolean isSeated() {
+    return seated;
   }
 
   public boolean askedToLeave() {

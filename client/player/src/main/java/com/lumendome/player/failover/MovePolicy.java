@@ -36,6 +36,14 @@ final class MovePolicy {
   /** Long enough for the site to hear whether its neighbors are cut off too, and say so. */
   private static final long CUT_OFF_US = 800_000;
 
+  /**
+   * If the viewer's own registrars are down, every site seems well and none can seat it. So each
+   * move that finds no seat makes the next wait so many times longer, up to 205 s.
+   */
+  private static final int CUT_OFF_BACKOFF = 4;
+
+  private static final long LONGEST_CUT_OFF_US = 256 * CUT_OFF_US;
+
   private static final int MAX_BAD_TILES = 8;
 
   /** Why the player wants another site. */
@@ -64,6 +72,7 @@ final class MovePolicy {
   private long tickedAtUs;
   private long blameUs;
   private boolean blamed;
+  private long cutOffPatienceUs = CUT_OFF_US;
 
   /** The playing site has spoken and sent no base layer when that was due, and none since. */
   private boolean starves;
@@ -98,6 +107,9 @@ final class MovePolicy {
 
   void tick(long nowUs) {
     SiteConnection playing = connections.playing();
+    if (playing != null && playing.isSeated()) {
+      cutOffPatienceUs = CUT_OFF_US;
+    }
     motive = playing == null ? Motive.LOST : judge(playing, nowUs);
     if (motive != Motive.VOLUNTARY && motive != Motive.NONE) {
       moves.end();
@@ -138,6 +150,9 @@ final class MovePolicy {
 
   /** The player bids on another connection now. */
   void moved() {
+    if (motive == Motive.NO_SHARP_TILES) {
+      cutOffPatienceUs = Math.min(LONGEST_CUT_OFF_US, CUT_OFF_BACKOFF * cutOffPatienceUs);
+    }
     blameUs = 0;
     blamed = false;
     starves = false;
@@ -178,7 +193,7 @@ final class MovePolicy {
     if (playing.askedToLeave()) {
       return Motive.DRAINED;
     }
-    if (playing.cutOffForUs(nowUs) >= CUT_OFF_US || playing.badTiles >= MAX_BAD_TILES) {
+    if (playing.cutOffForUs(nowUs) >= cutOffPatienceUs || playing.badTiles >= MAX_BAD_TILES) {
       return Motive.NO_SHARP_TILES;
     }
     boolean mayGo = moves.isUnderWay(nowUs) && deadline.inHandUs() >= Deadline.SAFE_US;

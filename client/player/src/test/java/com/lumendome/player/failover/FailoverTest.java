@@ -374,6 +374,41 @@ class FailoverTest {
   }
 
   @Test
+  void aSecondSiteThatCannotGrantIsGivenFourTimesAsLong() {
+    Socket near = leaveHomeForWantOfASeat();
+    near.standing = Standing.CUT_OFF;
+
+    rig.runTo(7_100);
+    assertThat(hasAskedAnotherThan(near)).isFalse();
+    rig.runTo(7_300);
+    assertThat(hasAskedAnotherThan(near)).isTrue();
+  }
+
+  @Test
+  void unlessItHasSeatedTheViewer() {
+    Socket near = leaveHomeForWantOfASeat();
+    rig.runTo(4_100);
+    near.standing = Standing.CUT_OFF;
+
+    rig.runTo(5_000);
+    assertThat(hasAskedAnotherThan(near)).isTrue();
+  }
+
+  private Socket leaveHomeForWantOfASeat() {
+    home.standing = Standing.CUT_OFF;
+    home.say(new Neighbors(List.of(new Neighbor("near", 5))));
+    rig.runTo(4_000);
+    Socket near = rig.last().standBy().welcome().base(10, 16);
+    assertThat(rig.player.stats().site()).isEqualTo("near");
+    return near.say(new Neighbors(List.of(new Neighbor("third", 5))));
+  }
+
+  private boolean hasAskedAnotherThan(Socket playing) {
+    return !rig.last().equals(playing)
+        || rig.standbys.stream().anyMatch(it -> !it.sent(Start.class).isEmpty());
+  }
+
+  @Test
   void whenEverySiteRefusesTheViewerAsksAsALastResort() {
     home.leave = true;
     rig.runTo(3_010);
