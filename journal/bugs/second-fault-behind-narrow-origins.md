@@ -28,4 +28,4 @@ Players then try more machines, whose owners refuse or are silent, so each asks 
 
 **Test.** `LateFetchTest.alsoWhenCrowdedOriginsSendOnlyWhatIsDueWithinTwoSeconds` shows the fix of the first. `SecondFaultTest` is expected to fail, and plays the second schedule and the collapse.
 
-**A third schedule,** 1,082, has origins of 18 Mbps that state no rate, an owner that hangs and one that sends wrong bytes. Three of its first six draws miss a deadline, and none does with mirrored sites. It is filed here for that reason alone. `TrialsTest` plays its first draw, which passes only by chance: when 0bb92f3a dropped the form of reports that only 0.6.0 read, a viewer stalled in it for 1.7 s while eight sites had welcomed it. That commit was undone, since the test may not change and the stall was not traced. Drop the form again once this bug is fixed.
+**A third schedule,** 1,082, has origins of 18 Mbps that state no rate, an owner that hangs and one that sends wrong bytes. Three of its first six draws miss a deadline, and none does with mirrored sites. It is filed here for that reason alone. `TrialsTest` plays its first draw, which passes only by chance: when 0bb92f3a dropped the form of reports that only 0.6.0 read, a viewer stalled in it for 1.7 s while eight sites had welcomed it. That commit was undone, since the test may not change and the stall was not traced. Later changes gave the schedule other draws, and the form has been dropped again. That has not fixed this bug.

@@ -43,9 +43,6 @@ public final class NeighborWatch {
   /** Names take 8 bytes a viewer, and a refuge is seldom needed and far away. */
   private static final long NAMES_TO_REFUGES_US = 1_000_000;
 
-  /** A site shows at least every second report that it reads them, until it is put on 0.6.0. */
-  private static final long WHOLE_KEYS_US = 1_000_000;
-
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
 
   private final Peers peers;
@@ -65,16 +62,6 @@ public final class NeighborWatch {
 
   private record Roll(SiteReport report, long atUs) {}
 
-  private static final class Encoded {
-    final byte[] wholeKeys;
-    final byte[] halfKeys;
-
-    Encoded(SiteReport report) {
-      wholeKeys = report.encode();
-      halfKeys = report.withHalfKeys().encode();
-    }
-  }
-
   private final class Watched {
     /** The recent reports that name its viewers, newest first. */
     final ArrayDeque<Roll> rolls = new ArrayDeque<>();
@@ -85,7 +72,6 @@ public final class NeighborWatch {
     long roomSinceUs = LONG_AGO;
     long reliedOnAtUs = LONG_AGO;
     long sentNamesAtUs = LONG_AGO;
-    long readsWholeKeysUntilUs = LONG_AGO;
 
     /** The most viewers that it has heard, in this period and in the one before. */
     int most;
@@ -158,6 +144,10 @@ public final class NeighborWatch {
   }
 
   public void receive(String from, byte[] message) {
+    if (SiteReport.isGreeting(message)) {
+      relyOn(from);
+      return;
+    }
     SiteReport report = SiteReport.decode(message);
     if (far.contains(from) && !sites.containsKey(from) && !report.namesViewers()) {
       return; // It was once a refuge of this site, and has yet to notice that it no longer is.
@@ -165,9 +155,6 @@ public final class NeighborWatch {
     Watched site = watched(from);
     site.roomSinceUs = site.last == null || site.takesNewcomers() ? site.roomSinceUs : awakeUs;
     site.last = report;
-    if (report.showsThatSenderReadsWholeKeys()) {
-      site.readsWholeKeysUntilUs = awakeUs + WHOLE_KEYS_US;
-    }
     site.count(report.heardViewers);
     site.heardAtUs = awakeUs;
     site.wellAtUs = site.well() ? awakeUs : site.wellAtUs;
@@ -202,8 +189,8 @@ public final class NeighborWatch {
         own.offer.room() == Room.NEWCOMERS && own.condition != Condition.LOST_ITS_CROWD;
     reportAtUs = nowUs + REPORT_EVERY_US - LinkBudget.TICK_US / 2;
     sites.entrySet().removeIf(it -> isForgotten(it.getKey(), it.getValue()));
-    Encoded whole = new Encoded(own);
-    Encoded bare = new Encoded(own.withoutViewers());
+    byte[] whole = own.encode();
+    byte[] bare = own.withoutViewers().encode();
     for (Map.Entry<String, Watched> entry : sites.entrySet()) {
       Watched site = entry.getValue();
       boolean namesDue =
@@ -211,10 +198,7 @@ public final class NeighborWatch {
               && site.reliedOnAtUs == awakeUs
               && awakeUs - site.sentNamesAtUs >= NAMES_TO_REFUGES_US;
       site.sentNamesAtUs = namesDue ? awakeUs : site.sentNamesAtUs;
-      Encoded report = namesDue || !far.contains(entry.getKey()) ? whole : bare;
-      peers.send(
-          entry.getKey(),
-          awakeUs < site.readsWholeKeysUntilUs ? report.wholeKeys : report.halfKeys);
+      peers.send(entry.getKey(), namesDue || !far.contains(entry.getKey()) ? whole : bare);
     }
   }
 

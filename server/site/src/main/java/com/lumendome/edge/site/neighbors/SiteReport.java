@@ -12,14 +12,13 @@ import java.util.List;
  * 'W' | condition u8 | room u8 | places i32 | capacity i32 | viewers heard i32, or -1
  *     | in some reports, each heard viewer's key i64, rising
  * </pre>
- *
- * <p>0.6.0 reads only the type 'N', which has the upper half of each {@link ViewerKey}. It ignores
- * keys that do not number the viewers heard. Later releases pad an 'N' that names nobody with such
- * keys, to show that they read 'W'.
  */
 public final class SiteReport {
   private static final byte TYPE = 'W';
-  private static final byte HALVED_TYPE = 'N';
+
+  /** Release 0.6.1 sends this to a site until it has heard from it. */
+  private static final byte GREETING_TYPE = 'N';
+
   private static final int HEAD_BYTES = 15;
   private static final List<Condition> CONDITIONS = List.of(Condition.values());
   private static final List<Room> ROOMS = List.of(Room.values());
@@ -56,16 +55,11 @@ public final class SiteReport {
   final int heardViewers;
   private final long[] keys;
 
-  /** Whether it has the form of 0.6.0. */
-  private final boolean halved;
-
-  private SiteReport(
-      Condition condition, Offer offer, int heardViewers, long[] keys, boolean halved) {
+  private SiteReport(Condition condition, Offer offer, int heardViewers, long[] keys) {
     this.condition = condition;
     this.offer = offer;
     this.heardViewers = heardViewers;
     this.keys = keys;
-    this.halved = halved;
   }
 
   public static SiteReport of(Condition condition, Offer offer, List<String> viewers) {
@@ -75,12 +69,12 @@ public final class SiteReport {
   /** It keeps the array, and sorts it. */
   public static SiteReport ofKeys(Condition condition, Offer offer, long[] keys) {
     Arrays.sort(keys);
-    return new SiteReport(condition, offer, keys.length, keys, false);
+    return new SiteReport(condition, offer, keys.length, keys);
   }
 
   /** One that only counts its viewers. */
   public static SiteReport brief(Condition condition, Offer offer, int heardViewers) {
-    return new SiteReport(condition, offer, heardViewers, new long[0], false);
+    return new SiteReport(condition, offer, heardViewers, new long[0]);
   }
 
   /** One that says nothing of its viewers, not even that it has none. */
@@ -88,56 +82,41 @@ public final class SiteReport {
     return brief(condition, offer, -1);
   }
 
-  /** The same in the form that 0.6.0 reads. */
-  SiteReport withHalfKeys() {
-    long[] tail = namesViewers() ? keys : new long[heardViewers == 1 ? 2 : 1];
-    return new SiteReport(condition, offer, heardViewers, tail, true);
-  }
-
-  boolean showsThatSenderReadsWholeKeys() {
-    return !halved || (!namesViewers() && keys.length > 0);
-  }
-
   static boolean handles(byte[] message) {
-    return message.length > 0 && (message[0] == TYPE || message[0] == HALVED_TYPE);
+    return message.length > 0 && (message[0] == TYPE || isGreeting(message));
+  }
+
+  static boolean isGreeting(byte[] message) {
+    return message.length > 0 && message[0] == GREETING_TYPE;
   }
 
   public static SiteReport decode(byte[] message) {
     if (message.length < HEAD_BYTES
-        || !handles(message)
-        || (message.length - HEAD_BYTES) % keyBytes(message[0] == HALVED_TYPE) != 0
+        || message[0] != TYPE
+        || (message.length - HEAD_BYTES) % Long.BYTES != 0
         || Byte.toUnsignedInt(message[1]) >= CONDITIONS.size()
         || Byte.toUnsignedInt(message[2]) >= ROOMS.size()) {
       throw new BadInputException("a site's report is malformed");
     }
-    boolean halved = message[0] == HALVED_TYPE;
     ByteBuffer in = ByteBuffer.wrap(message).position(3);
     Offer offer = new Offer(ROOMS.get(message[2]), in.getInt(), in.getInt());
     int heardViewers = in.getInt();
-    long[] keys = new long[in.remaining() / keyBytes(halved)];
+    long[] keys = new long[in.remaining() / Long.BYTES];
     for (int i = 0; i < keys.length; i++) {
-      keys[i] = halved ? ViewerKey.ofUpperHalf(in.getInt()) : in.getLong();
+      keys[i] = in.getLong();
     }
-    return new SiteReport(CONDITIONS.get(message[1]), offer, heardViewers, keys, halved);
+    return new SiteReport(CONDITIONS.get(message[1]), offer, heardViewers, keys);
   }
 
   public byte[] encode() {
-    ByteBuffer out = ByteBuffer.allocate(HEAD_BYTES + keys.length * keyBytes(halved));
-    out.put(halved ? HALVED_TYPE : TYPE);
+    ByteBuffer out = ByteBuffer.allocate(HEAD_BYTES + keys.length * Long.BYTES);
+    out.put(TYPE);
     out.put((byte) CONDITIONS.indexOf(condition)).put((byte) ROOMS.indexOf(offer.room));
     out.putInt(offer.places).putInt(offer.capacity).putInt(heardViewers);
     for (long key : keys) {
-      if (halved) {
-        out.putInt(ViewerKey.upperHalf(key));
-      } else {
-        out.putLong(key);
-      }
+      out.putLong(key);
     }
     return out.array();
-  }
-
-  private static int keyBytes(boolean halved) {
-    return halved ? Integer.BYTES : Long.BYTES;
   }
 
   boolean namesViewers() {
@@ -145,7 +124,6 @@ public final class SiteReport {
   }
 
   boolean lists(long viewer) {
-    long key = halved ? ViewerKey.ofUpperHalf(ViewerKey.upperHalf(viewer)) : viewer;
-    return Arrays.binarySearch(keys, key) >= 0;
+    return Arrays.binarySearch(keys, viewer) >= 0;
   }
 }

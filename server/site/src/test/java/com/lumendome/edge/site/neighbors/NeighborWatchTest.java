@@ -51,16 +51,12 @@ class NeighborWatchTest {
   }
 
   @Test
-  void aSiteThatIsPutBackOnTheLastReleaseIsUnderstoodAndAnsweredInItsForm() {
-    byte[] old = HexFormat.of().parseHex("4e0002" + "00000007" + "0000000a" + "00000001000179e1");
-    watch.receive("s2", REPORT.encode());
-    run(7_000);
-    watch.receive("s2", old);
+  void aSiteOfTheLastReleaseThatGreetsThisOneIsAnswered() {
+    watch.changeFarSites(Set.of("s2"));
+    watch.receive("s2", HexFormat.of().parseHex("4e0002000000070000000a00000001000179e1"));
     watch.report(REPORT, nowUs);
 
-    assertThat(watch.lateSitesOf("ann")).containsExactly("s2");
-    assertThat(watch.lateSitesOf("bob")).isEmpty();
-    assertThat(sent).containsExactly(old);
+    assertThat(sent).containsExactly(REPORT.encode());
   }
 
   /** The two names have one {@link String#hashCode}. */
