@@ -33,6 +33,11 @@ public final class Objections {
     return sinceUs != NEVER;
   }
 
+  /** Whether the last was to the ticket, and so holds for every camera. */
+  public boolean concernTheTicket() {
+    return latest != null && latest.kind() == PlayerException.Kind.BAD_TICKET;
+  }
+
   /**
    * Why to stop, or null to go on.
    *

@@ -335,7 +335,7 @@ public final class Player {
     receiver.replaceTicket(ticket);
     stopWaitingForOldTicket(nowUs);
     reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
-    failover.closeToDialAgain();
+    failover.closeForNewTicket();
     tick(nowUs);
   }
 
@@ -359,7 +359,7 @@ public final class Player {
 
   private void dialFor(int camera, long nowUs) {
     reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
-    failover.closeToDialAgain();
+    failover.closeForNewCamera(nowUs);
     uploadRoute.close();
     partial.forget();
     receiver.switchesCamera();

@@ -26,6 +26,7 @@ class CamerasTest {
   private static final TinyShow DRUMS = new TinyShow(2);
   private static final TinyShow CROWD = new TinyShow(3);
   private static final Goodbye UNPUBLISHED = Goodbye.of(Reason.UNKNOWN_SHOW, "unpublished");
+  private static final Goodbye REVOKED = Goodbye.of(Reason.BAD_TICKET, "revoked");
 
   private PlayerRig rig = playing(new PlayerRig(1, "home"));
 
@@ -168,9 +169,51 @@ class CamerasTest {
 
   @Test
   void aRevocationDuringASwitchStopsThePlayer() {
-    switchTo(1).say(Goodbye.of(Reason.BAD_TICKET, "revoked"));
+    switchTo(1).say(REVOKED);
     assertThat(rig.failures).hasSize(1);
     assertThat(rig.frame()).isNull();
+  }
+
+  @Test
+  void switchesDoNotPutOffTheEndOfARevokedViewingWhileASiteIsSilent() {
+    rig = playing(new PlayerRig(1, "home", "dead"));
+    rig.last().say(REVOKED);
+    rig.runTo(5_000);
+    switchTo(1);
+    rig.runTo(5_990);
+    assertThat(rig.failures).isEmpty();
+
+    rig.runTo(6_000);
+    assertThat(rig.failures).extracting("kind").containsExactly(PlayerException.Kind.BAD_TICKET);
+  }
+
+  @Test
+  void oneSitesRefusalIsForgottenAtASwitchIfAnotherServesThePlayer() {
+    rig = playing(new PlayerRig(1, "home", "other"));
+    rig.last().say(REVOKED);
+    rig.runTo(5_500);
+    rig.sockets.stream()
+        .filter(it -> it.open && it.address.equals("other"))
+        .findFirst()
+        .orElseThrow()
+        .welcome()
+        .base(10, 12);
+    rig.runTo(6_100);
+    switchTo(1);
+    rig.runTo(6_500);
+
+    assertThat(rig.failures).isEmpty();
+  }
+
+  @Test
+  void aSwitchJustBeforeASegmentsEndIsNoStall() {
+    Socket next = switchTo(1).welcome(DRUMS).base(1, 2);
+    rig.runTo(3_980);
+    next.base(2, 4);
+    rig.runTo(4_100);
+
+    assertThat(rig.player.stats().stalledUs()).isZero();
+    assertShows(2, 2_100);
   }
 
   @Test

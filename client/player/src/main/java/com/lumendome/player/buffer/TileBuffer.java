@@ -96,8 +96,9 @@ public final class TileBuffer {
   public boolean finishSwitch(boolean still, long nowUs) {
     if (outgoing != null && show != null) {
       boolean needsNext = !still && current + 1 < segments() && outgoing.readyAtUs() <= nowUs;
-      if (current >= segments()
-          || (currentReadyAtUs <= nowUs && (!needsNext || held(current + 1) != null))) {
+      Segment next = held(current + 1);
+      boolean hasNext = next != null && next.readyAtUs <= nowUs;
+      if (current >= segments() || (currentReadyAtUs <= nowUs && (!needsNext || hasNext))) {
         outgoing = null;
       }
     }

@@ -304,13 +304,23 @@ public final class Failover {
     drop(connection, cause, nowUs);
   }
 
-  /**
-   * For a new ticket or camera, which no site has refused. The site that plays keeps the viewer's
-   * place for a few seconds, so it is dialed first.
-   */
-  public void closeToDialAgain() {
-    verdict = null;
+  /** No site has refused the new ticket. */
+  public void closeForNewTicket() {
     objections.clear();
+    closeToDialAgain();
+  }
+
+  /** Refusals of the ticket stand, unless a site serves the player in spite of them. */
+  public void closeForNewCamera(long nowUs) {
+    if (!objections.concernTheTicket() || isWelcome(nowUs)) {
+      objections.clear();
+    }
+    closeToDialAgain();
+  }
+
+  /** The site that plays keeps the viewer's place for a few seconds, so it is dialed first. */
+  private void closeToDialAgain() {
+    verdict = null;
     SiteConnection playing = connections.playing();
     if (playing != null) {
       sites.returnTo(playing.address);
