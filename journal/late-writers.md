@@ -44,6 +44,8 @@ Five of the six runs at -10 kept 35.8 dB or more, and only one of the 15 at -5 w
 
 Cold code is not the cause. In a profile of a join, interpreted and quickly compiled code took about 0.06 cores, and a handshake's 0.9 ms was mostly native cryptography.
 
+**The simulator does not show it,** so it has no test. With 100 viewers who each cost an edge as much as twenty, the same join scores 35.41 dB on four cores and 35.37 with no limit on CPU, and the edge uses 1.8 cores on average.
+
 ## Large machines
 
 With 3,800 viewers on four writers, each 90% busy, the least late writer was 2 ms behind on average, the median 13 and the latest 27. Which one is latest changes all the time. The governor went by the latest, so it took 3 to 13% from every shard while most had time to spare.
