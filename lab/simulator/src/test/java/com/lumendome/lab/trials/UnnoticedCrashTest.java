@@ -15,7 +15,7 @@ class UnnoticedCrashTest {
   private static final int DRAWS = 260;
 
   /** One that fails at present. About one in a hundred does, and any change of timing moves it. */
-  private static final int FIRST_DRAW = 137;
+  private static final int FIRST_DRAW = 126;
 
   @Test
   @KnownBug(journal = "unnoticed-crash-resumes-late", failsWith = "resume: broken")
