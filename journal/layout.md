@@ -52,11 +52,10 @@ The last two rows leave tests out, as `ModuleBoundariesTest` does. With them one
 
 The packager grew by 2,900 lines, the commands by 2,400 and the origin by 1,600. Imports grew by 1,800 in all, partly since packages were split.
 
-**Dead code is not the cause.** A search of the compiled classes for methods that nothing calls removed four, and one class of the lab. A search for repeated runs of six lines found, at the top of its list, only declarations of fields and options. These stay:
+**Dead code is not the cause.** A search of the compiled classes for methods that nothing calls removed four, and one class of the lab. The form of reports between sites that only 0.6.0 read went too. A search for repeated runs of six lines found, at the top of its list, only declarations of fields and options. These stay:
 
 | What | Why |
 |---|---|
 | Unused members of the player's interface, such as `VideoClip.MIME_TYPE` | Applications may call them |
 | About 20 members of the servers that only tests call | Each is a few lines, and a test's way to a state |
-| The form of `SiteReport` that 0.6.0 reads | A site of 0.6.1 begins with it, so it must still be read. It need not be sent, but that change could move the simulator's seeded faults, and was not tried |
 | Readers of old tickets, keys, folders and backups | Stored data of every release must open |

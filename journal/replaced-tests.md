@@ -314,7 +314,9 @@ An independent model reader that wrote none of these read each. It ran only the 
 | `9ab2f28ec` and `0755d299e` | Stricter, as their rows above say |
 | `ConcertIT` counts frames with `-fps_mode passthrough` | Stricter. The count is the same, and ffmpeg can no longer fill a gap with copies. It does not hold the first frame's time, which is late by the B frames' delay |
 | `MonitoringIT`, each Prometheus has storage of its own | As strict. An earlier one's samples can no longer meet a wait |
-| `UnnoticedCrashTest` played draws 137 to 168 in place of 0 to 31 | **Weaker, and restored.** It begins at 137 and goes round all 260, until one fails |
+| `UnnoticedCrashTest` played draws 137 to 168 in place of 0 to 31 | **Weaker, and restored.** It goes round all 260 until one fails, so a later change of the first draw, to 126, changes only their order |
+| `c17f48bbd`, `NeighborWatchTest`'s site of 0.6.0 | It lapses with that release's form of reports. Its successor holds the answer to a site of 0.6.1 |
+| `893563c69`, the shop check's search of a site's disk | As strict. It looks for every 16th base layer in place of the first, and must find one before it may miss them all |
 | `CamerasIT` took any frame from 13 on for frame 15 after a seek, and 11 to 15 for 13 to 15 after a switch | **Weaker, and restored.** Chromium 156 showed frame 15 in each of 9 runs. Repeating it also found [a bug](bugs/plain-switch-shows-first-frame.md) |
 
 The other rows of [What is still weaker](#what-is-still-weaker) stay. Most are promises that the product has narrowed, and three are waits on real processes, whose old form fails by chance. In `StoriesTest`'s pause the last grant comes at 7.98 s for a bound of 8. The record does not say which tile a grant brought, so no bound was found that is not fitted.
