@@ -4,8 +4,11 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.state.catalogue.Song;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A set list as text, with a song on each line. One with no end lasts until the next.
@@ -23,40 +26,62 @@ public final class SetList {
 
   private SetList() {}
 
-  /** Of a show of so many seconds. */
+  private record Entry(int line, String title, int fromS, @Nullable Integer untilS) {}
+
+  /**
+   * Of a show of so many seconds. Names the first line that cannot be read, or else is misplaced.
+   */
   public static List<Song> parse(String text, int seconds) {
+    List<Entry> entries = new ArrayList<>();
     List<String> lines = text.lines().map(String::strip).toList();
-    List<Song> songs = new ArrayList<>();
-    int nextS = seconds;
-    for (int at = lines.size() - 1; at >= 0; at--) {
-      if (!lines.get(at).isEmpty() && !lines.get(at).startsWith("#")) {
-        try {
-          songs.addFirst(song(lines.get(at), nextS, seconds));
-        } catch (BadInputException e) {
-          throw new BadInputException("line " + (at + 1) + ": " + e.getMessage(), e);
-        }
-        nextS = songs.getFirst().fromS();
+    for (int at = 0; at < lines.size(); at++) {
+      String line = lines.get(at);
+      int number = at + 1;
+      if (!line.isEmpty() && !line.startsWith("#")) {
+        entries.add(onLine(number, () -> entry(number, line)));
       }
     }
-    if (songs.isEmpty()) {
+    if (entries.isEmpty()) {
       throw new BadInputException("it has no songs");
+    }
+    List<Song> songs = new ArrayList<>();
+    for (int at = 0; at < entries.size(); at++) {
+      Entry entry = entries.get(at);
+      int nextS =
+          at + 1 < entries.size() ? Math.min(entries.get(at + 1).fromS(), seconds) : seconds;
+      songs.add(onLine(entry.line(), () -> song(entry, nextS, seconds)));
     }
     return songs;
   }
 
-  private static Song song(String line, int nextS, int seconds) {
+  private static <T> T onLine(int number, Supplier<T> reading) {
+    try {
+      return reading.get();
+    } catch (BadInputException e) {
+      throw new BadInputException("line " + number + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Entry entry(int number, String line) {
     Matcher fields = LINE.matcher(line);
     if (!fields.matches()) {
       throw new BadInputException("a song is like '4:10 Title' or '4:10-8:45 Title'");
     }
-    int fromS = ShowTime.parse(fields.group(1));
-    int untilS = fields.group(2) == null ? nextS : ShowTime.parse(fields.group(2));
-    if (fromS >= nextS || untilS > nextS) {
+    return new Entry(
+        number,
+        fields.group(3),
+        ShowTime.parse(fields.group(1)),
+        fields.group(2) == null ? null : ShowTime.parse(fields.group(2)));
+  }
+
+  private static Song song(Entry entry, int nextS, int seconds) {
+    int untilS = Objects.requireNonNullElse(entry.untilS(), nextS);
+    if (entry.fromS() >= nextS || untilS > nextS) {
       throw new BadInputException(
           (nextS == seconds ? "the show ends at " : "the next song begins at ")
               + ShowTime.text(nextS));
     }
-    return new Song(fields.group(3), fromS, untilS);
+    return new Song(entry.title(), entry.fromS(), untilS);
   }
 
   public static String line(Song song) {

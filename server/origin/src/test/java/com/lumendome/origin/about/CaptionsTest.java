@@ -122,4 +122,12 @@ class CaptionsTest {
         .hasMessage("line 1: the next song begins at 0:01:00");
     assertThatThrownBy(() -> SetList.parse("1 Intro", 300)).hasMessageContaining("a song is like");
   }
+
+  @Test
+  void aSetListsFirstBadLineIsNamed() {
+    assertThatThrownBy(() -> SetList.parse("0:00 A\nB\n0:10 C\nD", 300))
+        .hasMessageStartingWith("line 2: a song is like");
+    assertThatThrownBy(() -> SetList.parse("0:00 A\n\n6:00 B\n7:00 C", 300))
+        .hasMessage("line 3: the show ends at 0:05:00");
+  }
 }
