@@ -102,6 +102,16 @@ class MapApplyTest {
   }
 
   @Test
+  void aDryRunGivesItsChangesAsJson() throws IOException {
+    runOn(LONE);
+
+    assertThat(apply(0, LONE.replace("8000", "7000"), "--dry-run", "--json").lines())
+        .contains(
+            "{\"changes\":[\"s1: link_mbps 8000.0 -> 7000.0\"],\"dry_run\":true,\"problems\":[]}");
+    assertThat(apply(0, LONE, "--dry-run", "--json")).contains("\"changes\":[]");
+  }
+
+  @Test
   void aTemplateIsAppliedAgainAndAgainAndLeftAsItIs() throws IOException {
     runOn(LONE);
     for (String sites : List.of(TWO_SITES, TWO_SITES, LONE, TWO_SITES)) {

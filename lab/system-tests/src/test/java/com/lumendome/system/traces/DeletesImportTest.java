@@ -69,6 +69,8 @@ class DeletesImportTest {
                       "2 deletes of viewers and 1 of shows",
                       "chunks of 'dan'",
                       "--show " + DISPUTED));
+      assertThat(club.lumen(0, "upgrade finish", STOPPED, "--dry-run", "--json"))
+          .containsPattern("\"dry_run\":true,\"notes\":\\[.*\"2 deletes of viewers");
       assertThat(club.lumen(3, "upgrade finish", STOPPED))
           .contains("chunks of 'dan'", "--show " + DISPUTED);
       club.lumen(0, "upgrade finish", STOPPED);

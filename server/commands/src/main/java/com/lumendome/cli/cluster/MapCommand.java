@@ -2,6 +2,7 @@ package com.lumendome.cli.cluster;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapChanges;
@@ -26,6 +27,9 @@ import picocli.CommandLine.Spec;
 public final class MapCommand {
   @Spec private CommandSpec spec;
 
+  /** What {@code apply --json} prints. */
+  private record Result(List<String> changes, boolean dryRun, List<String> problems) {}
+
   @Command(description = "Makes the file's nodes the cluster's. The file is left as it is.")
   int apply(
       @Mixin ClusterArgument clusterFile,
@@ -42,9 +46,10 @@ public final class MapCommand {
       @Option(
               names = {"--overwrite", "--overrule-files"},
               description = "Goes on though the map has had other edits since, and undoes them.")
-          boolean overwrite)
+          boolean overwrite,
+      @Mixin JsonOption output)
       throws IOException, InterruptedException {
-    PrintWriter out = spec.commandLine().getOut();
+    PrintWriter out = output.words();
     PrintWriter err = spec.commandLine().getErr();
     try (MapRollOut rollOut = new MapRollOut(clusterFile.path())) {
       if (!overwrite) {
@@ -58,9 +63,9 @@ public final class MapCommand {
           .ifPresent(line -> err.println("lumen: " + line));
       if (dryRun) {
         out.println("The map can be applied. Nothing was changed.");
-        return ExitStatus.OK;
       }
-      List<String> problems = rollOut.apply(notRunning, out::println);
+      List<String> problems = dryRun ? List.of() : rollOut.apply(notRunning, out::println);
+      output.print(new Result(rollOut.changes(), dryRun, problems), "");
       problems.forEach(problem -> err.println("lumen: " + problem));
       return problems.isEmpty() ? ExitStatus.OK : ExitStatus.FAILED;
     }

@@ -2,6 +2,7 @@ package com.lumendome.cli.upgrade;
 
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
+import com.lumendome.cli.common.JsonOption;
 import com.lumendome.cli.rollout.RollOut;
 import com.lumendome.cli.rollout.RollOutOptions;
 import com.lumendome.config.ClusterFile;
@@ -11,16 +12,16 @@ import com.lumendome.node.Node;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
 @Command(
     name = "upgrade",
@@ -83,23 +84,30 @@ public final class UpgradeCommand {
         description = "A node that is not running. It must start with this release.")
     private Set<String> stopped = new HashSet<>();
 
-    @Spec private CommandSpec spec;
+    @Mixin private JsonOption output;
+
+    /** What {@code --json} prints. */
+    private record Result(String version, boolean dryRun, List<String> notes) {}
 
     @Override
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.read();
       stopped.forEach(cluster::member);
-      finish(cluster, stopped, dryRun, spec.commandLine().getOut());
+      List<String> notes = finish(cluster, stopped, dryRun, output.words());
+      output.print(new Result(Node.VERSION, dryRun, notes), "");
       return ExitStatus.OK;
     }
   }
 
-  private static void finish(
+  /** Returns what its steps have said. */
+  private static List<String> finish(
       ClusterFile cluster, Set<String> stopped, boolean dryRun, PrintWriter out)
       throws IOException {
     try (OperatorClient nodes = new OperatorClient(cluster, UpgradeRun.SILENCE);
         ControlClient log = new ControlClient(cluster)) {
-      UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, out::println);
+      List<String> notes = new ArrayList<>();
+      Consumer<String> note = notes::add;
+      UpgradeRun upgrade = new UpgradeRun(cluster, log, nodes, stopped, note.andThen(out::println));
       if (dryRun) {
         upgrade.dryRun();
         out.println("The upgrade can be finished. Nothing was changed.");
@@ -107,6 +115,7 @@ public final class UpgradeCommand {
         upgrade.finish();
         out.println("The upgrade to " + Node.VERSION + " is finished.");
       }
+      return notes;
     }
   }
 }
