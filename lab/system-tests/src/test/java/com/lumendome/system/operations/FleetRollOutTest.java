@@ -34,6 +34,7 @@ class FleetRollOutTest {
 
   private final List<HttpServer> servers = new ArrayList<>();
   private final Set<String> unready = ConcurrentHashMap.newKeySet();
+  private final Set<String> downUntilStarted = ConcurrentHashMap.newKeySet();
   private Path file;
   private ClusterFile cluster;
 
@@ -131,6 +132,15 @@ class FleetRollOutTest {
   }
 
   @Test
+  void theOperatorsCommandStartsANamedNodeThatIsDown() {
+    downUntilStarted.add("s3");
+
+    assertThat(InProcess.lumen(file, 0, "restart", "s3", "--with", startWith("0.6.1")))
+        .contains("s3 is ready");
+    assertThat(restarted()).containsExactly("s3");
+  }
+
+  @Test
   void badOptionsRestartNothing() {
     InProcess.lumen(file, 2, "restart", "--at-once=0");
     InProcess.lumen(file, 2, "restart", "--skip=nobody");
@@ -155,6 +165,10 @@ class FleetRollOutTest {
 
   private void answer(String id, HttpExchange exchange) throws IOException {
     List<String> restarts = restartsOf(id);
+    if (restarts.isEmpty() && downUntilStarted.contains(id)) {
+      exchange.close();
+      return;
+    }
     byte[] body =
         Json.write(
             new NodeStatus(

@@ -27,19 +27,37 @@ final class NodeRestart {
   private final OperatorClient client;
   private final Member node;
   private final Duration patience;
-  private final NodeStatus before;
+  private final @Nullable String command;
+
+  /** Absent if the node did not answer. */
+  private final @Nullable NodeStatus before;
+
   private final long seenNs;
 
-  NodeRestart(OperatorClient client, Member node, Duration patience) throws IOException {
+  NodeRestart(OperatorClient client, Member node, Duration patience, @Nullable String command)
+      throws IOException {
     this.client = client;
     this.node = node;
     this.patience = patience;
-    before = status();
+    this.command = command;
+    before = statusBefore();
     seenNs = System.nanoTime();
   }
 
+  /** The operator's command can also start a node that is down, or runs at its former address. */
+  private @Nullable NodeStatus statusBefore() throws IOException {
+    try {
+      return status();
+    } catch (IOException silent) {
+      if (command == null) {
+        throw silent;
+      }
+      return null;
+    }
+  }
+
   /** Ends the node with the operator's shell command, or else by asking it. */
-  void begin(@Nullable String command) throws IOException, InterruptedException {
+  void begin() throws IOException, InterruptedException {
     if (command == null) {
       client.call(node.id(), "POST", RestartRoute.PATH, new byte[0]);
       return;
@@ -102,6 +120,9 @@ final class NodeRestart {
    * would be by now. A hundredth is allowed for clocks that run at different rates.
    */
   private boolean isNewProcess(NodeStatus now, long askedNs) {
+    if (before == null) {
+      return now.uptimeS() <= TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - seenNs);
+    }
     long passedS = TimeUnit.NANOSECONDS.toSeconds((askedNs - seenNs) / 100 * 99);
     return now.pid() != before.pid() || now.uptimeS() < before.uptimeS() + passedS;
   }

@@ -187,12 +187,12 @@ public final class RollOut implements AutoCloseable {
     }
     if (!failures.isEmpty()) {
       throw new IOException(
-          "stopped at %s. The %d nodes of later waves were left alone"
+          "stopped at %s%s"
               .formatted(
                   failures.entrySet().stream()
                       .map(it -> it.getKey() + ": " + it.getValue())
                       .collect(Collectors.joining("; ")),
-                  later.size()));
+                  later.isEmpty() ? "" : ". The later waves were left alone"));
     }
   }
 
@@ -200,8 +200,8 @@ public final class RollOut implements AutoCloseable {
       throws IOException, InterruptedException {
     NodeRestart restart = returning.get(id);
     if (restart == null) {
-      restart = new NodeRestart(client, cluster.member(id), patience());
-      restart.begin(options.command);
+      restart = new NodeRestart(client, cluster.member(id), patience(), options.command);
+      restart.begin();
       returning.put(id, restart);
     }
     return restart.awaitReturn(now -> waitsFor(later, now));
