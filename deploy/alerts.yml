@@ -13,6 +13,10 @@ groups:
       # Other nodes go on missing a node for a while after its return.
       - record: lumen:any_down
         expr: count(last_over_time(lumen:node_down[2m]) or last_over_time(lumen:log_down[2m]))
+      - record: lumen:not_ready
+        expr: >-
+          lumen_node_problem == 1 unless lumen_site_draining == 1
+          unless on (instance) (lumen_part_silent == 1 and on () lumen:any_down)
 
   - name: lumen-viewers
     rules:
@@ -65,14 +69,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: "{{ $value }} nodes in {{ $labels.region }} do not answer. 'lumen status' names them."}
       - alert: LumenNodeNotReady
-        expr: >-
-          lumen_node_problem == 1 unless lumen_site_draining == 1
-          unless on (instance) (lumen_part_silent == 1 and on () lumen:any_down)
+        expr: lumen:not_ready
         for: 5m
         labels: {severity: page}
         annotations: {summary: "{{ $labels.instance }} is not ready. 'lumen status' says why."}
       - alert: LumenPartFailing
-        expr: lumen_part_failing == 1 unless (lumen_part_silent == 1 and on () lumen:any_down)
+        expr: >-
+          lumen_part_failing == 1 unless (lumen_part_silent == 1 and on () lumen:any_down)
+          unless on (instance) lumen:not_ready
         for: 2m
         labels: {severity: ticket}
         annotations: {summary: "At {{ $labels.instance }}, {{ $labels.part }} fails."}
