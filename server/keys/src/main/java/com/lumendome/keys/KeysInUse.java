@@ -13,8 +13,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param certificate its serial number; absent without TLS
  * @param credentials equal for equal sets of accepted credentials
+ * @param ticketKey the id of the newest one whose tickets it can check
  */
-public record KeysInUse(@Nullable String certificate, String credentials) {
+public record KeysInUse(
+    @Nullable String certificate, String credentials, @Nullable String ticketKey) {
   private static final int DIGEST_CHARS = 16;
 
   public static String serialOf(X509Certificate certificate) {

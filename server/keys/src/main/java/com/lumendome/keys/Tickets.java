@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Date;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -97,6 +98,10 @@ public final class Tickets {
   /** The ids of the keys here that release 0.6.1 or an earlier one made. */
   public Set<String> keysFromOlderReleases() {
     return Collections.unmodifiableSet(fromOlderReleases);
+  }
+
+  public Optional<String> newestKey() {
+    return verifiers.keySet().stream().max(Comparator.comparingInt(TicketKeys::number));
   }
 
   /** Whether the key was made after all that are here. */

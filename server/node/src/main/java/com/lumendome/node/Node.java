@@ -381,7 +381,7 @@ public final class Node implements AutoCloseable {
         config.settingsDigest(),
         config.mapUsed(),
         addressRanges,
-        membership().keysInUse(),
+        membership().keysInUse(tickets()),
         detail.call());
   }
 

@@ -158,9 +158,21 @@ class RollOutTest {
       awaitStatus(3, "8 of 9", "UNKNOWN", "copy the keys");
       copyKeys.run();
       awaitStatus(0, "9 of 9");
+
+      InProcess.lumen(file, 0, "keys rotate-tickets");
+      awaitStatus(3, "9 of 9", "ticket key than this keys folder: origin1.");
+      copyKeys.run();
+      awaitStatus(0, "9 of 9");
     } finally {
       nodes.forEach(Node::close);
     }
+  }
+
+  @Test
+  void viewingsDoesNotBlameTheSpellingWhileASiteIsSilent() {
+    assertThat(InProcess.lumen(file, 3, "viewings", "--viewer=ann"))
+        .contains("records are missing: s1")
+        .doesNotContain("No viewings were found");
   }
 
   private void awaitStatus(int exitStatus, String... words) {

@@ -4,14 +4,17 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.keys.Keys;
 import com.lumendome.keys.KeysInUse;
 import com.lumendome.keys.Privilege;
+import com.lumendome.keys.Tickets;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.NodeStatus;
 import java.nio.file.Files;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds the nodes that a new certificate or credential has not reached. */
+/** Finds the nodes that a new certificate, credential or ticket key has not reached. */
 final class KeysSurvey {
   private static final String ADVICE = ". Run 'lumen keys export', and copy the keys there";
 
@@ -26,7 +29,9 @@ final class KeysSurvey {
     }
     List<String> certificates = new ArrayList<>();
     List<String> credentials = new ArrayList<>();
+    List<String> ticketKeys = new ArrayList<>();
     try {
+      Optional<String> newest = new Tickets(keys, InstantSource.system()).newestKey();
       String accepted =
           KeysInUse.nameOf(
               Stream.of(Privilege.values()).flatMap(it -> keys.tokenDigests(it).stream()).toList());
@@ -34,6 +39,9 @@ final class KeysSurvey {
         KeysInUse used = node.keys();
         if (used != null && !used.credentials().equals(accepted)) {
           credentials.add(node.id());
+        }
+        if (used != null && !newest.equals(Optional.ofNullable(used.ticketKey()))) {
+          ticketKeys.add(node.id());
         }
         if (used != null
             && used.certificate() != null
@@ -57,6 +65,12 @@ final class KeysSurvey {
       lines.add(
           "these nodes take other credentials than this keys folder lists: "
               + String.join(", ", credentials)
+              + ADVICE);
+    }
+    if (!ticketKeys.isEmpty()) {
+      lines.add(
+          "these nodes have another newest ticket key than this keys folder: "
+              + String.join(", ", ticketKeys)
               + ADVICE);
     }
     return lines;

@@ -121,10 +121,10 @@ public final class ViewingsCommand implements Callable<Integer> {
     List<ViewingRecord> records = found.records();
     if (json) {
       found.jsonLines().forEach(line -> out.append(line).append('\n'));
-    } else if (records.isEmpty()) {
-      out.println("No viewings were found. Names and titles are case-sensitive; see also --since.");
-    } else {
+    } else if (!records.isEmpty()) {
       out.print(viewer == null ? ViewingTables.summary(records) : ViewingTables.inFull(records));
+    } else if (found.failures().isEmpty()) {
+      out.println("No viewings were found. Names and titles are case-sensitive; see also --since.");
     }
     out.flush();
   }

@@ -10,6 +10,7 @@ import com.lumendome.keys.CertificateEnd;
 import com.lumendome.keys.KeysInUse;
 import com.lumendome.keys.NodeTls;
 import com.lumendome.keys.Privilege;
+import com.lumendome.keys.Tickets;
 import com.lumendome.keys.Tls;
 import com.lumendome.keys.ViewerTls;
 import com.lumendome.media.Digest;
@@ -85,9 +86,11 @@ public final class Membership {
         .min(Comparator.naturalOrder());
   }
 
-  public KeysInUse keysInUse() {
+  public KeysInUse keysInUse(Tickets tickets) {
     return new KeysInUse(
-        nodeTls.map(NodeTls::serial).orElse(null), KeysInUse.nameOf(privileges.keySet()));
+        nodeTls.map(NodeTls::serial).orElse(null),
+        KeysInUse.nameOf(privileges.keySet()),
+        tickets.newestKey().orElse(null));
   }
 
   /** Compares digests, so the time that it takes says nothing about the token. */
