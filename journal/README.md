@@ -55,6 +55,7 @@ the fix, what was tried in vain, and its test.
 | [Trace schedules](trace-schedules.md) | Which missing fixes the random schedules of the stores notice |
 | [Groups without the first](independent-groups.md) | The log vouches for the list of groups, so a seat needs only its own |
 | [Roll-outs](roll-outs.md) | Waves in which no two edges share a neighbor, and the operator's own command to start a node |
+| [Operating by the manual](operator-by-the-manual.md) | What a tester with only the manual could do, what failed, and what was not run |
 | [The operator's tools](operators-tools.md) | A file for each credential, a last good copy of the cluster file, and a drain that outlasts a crash |
 | [Unpublishing](unpublish.md) | Order it by nodes and storage first and clocks last; one request for each read or delete in a bucket |
 | [HTTP between nodes](node-http.md) | Keep the small server on Netty, which shares its port with peer messages |
