@@ -170,6 +170,7 @@ the fix, what was tried in vain, and its test.
 | [The mirror of base layers](base-mirror.md) | Every site holds every base layer that fits, and the rules for cold sites stay where they earn it |
 | [Test lanes](test-lanes.md) | Each job has cores and a network of its own |
 | [Replaced tests](replaced-tests.md) | Which tests were replaced since 0.5.0, what a second reading found, and what is still weaker |
+| [Release checks of 0.7.0](release-checks-0.7.md) | Every outside case, and the upgrade of a playing cluster of 0.6.1 |
 | [Runs of earlier versions](runs-of-earlier-versions.md) | What the manual of 0.5.0 recounted |
 | [A steady clock](steady-clock.md) | Three registrars' wall clocks set an origin's time, which then runs on the monotonic clock |
 | [Saving every trace](every-trace-saved.md) | An edge takes its whole audience's last chunks in half a second, and a player gives other sites a turn |
