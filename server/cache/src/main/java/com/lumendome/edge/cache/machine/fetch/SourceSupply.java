@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** What the sources can supply. The machine's thread writes it, and any thread may read it. */
+/** What the sources can supply. The machine's thread keeps it, and any thread may ask. */
 public final class SourceSupply {
   /** Longer than a request that gets no answer lasts, so that a shortage does not flicker. */
   private static final long REMEMBERED_MS = 2_000;
@@ -19,6 +19,12 @@ public final class SourceSupply {
 
   /** Over what is being sent, so that the site goes on asking for a little more than it gets. */
   private static final double HEADROOM = 1.25;
+
+  /**
+   * How slowly the most that was sent in a shortage is forgotten. The bound lowers what is sent, so
+   * one that followed every dip would deepen it. See journal/bugs/refuge-sells-less-and-less.md.
+   */
+  private static final double FORGETTING_MS = 10_000;
 
   /** Of the site's link. It is what a neighbor gives at most. */
   private static final double LEAST_SHARE = 0.02;
@@ -30,11 +36,14 @@ public final class SourceSupply {
   private final HealthPort health;
   private final Remotes remotes;
   private final CacheTime time;
+  private long tickedAtMs;
   private long keptUpAtMs;
   private long sharpFailedAtMs;
   private volatile Set<Digest> lacked = Set.of();
   private volatile boolean cutOff;
   private volatile boolean scarce;
+  private volatile double sentBytesPerSecond;
+  private volatile double mostSentBytesPerSecond;
 
   SourceSupply(CacheLimits limits, HealthPort health, Remotes remotes, CacheTime time) {
     this.health = health;
@@ -47,10 +56,15 @@ public final class SourceSupply {
     return lacked.contains(show);
   }
 
-  /** A site that is cut off is taken to have nothing until it shows that it has. */
+  /**
+   * Notes what the site sends, and gives its bound. A site that is cut off is taken to have nothing
+   * until it shows that it has.
+   */
   public double sharpBytesPerSecond(double sendingBytesPerSecond) {
+    sentBytesPerSecond = sendingBytesPerSecond;
+    double shownBytesPerSecond = Math.max(sendingBytesPerSecond, mostSentBytesPerSecond);
     return scarce || (cutOff && sendingBytesPerSecond < leastBytesPerSecond)
-        ? Math.max(leastBytesPerSecond, sendingBytesPerSecond * HEADROOM)
+        ? Math.max(leastBytesPerSecond, shownBytesPerSecond * HEADROOM)
         : Double.POSITIVE_INFINITY;
   }
 
@@ -81,6 +95,9 @@ public final class SourceSupply {
     publish();
     keptUpAtMs = keepsUp ? nowMs : keptUpAtMs;
     cutOff = remotes.isCutOff();
+    double remembered = mostSentBytesPerSecond * Math.exp((tickedAtMs - nowMs) / FORGETTING_MS);
+    mostSentBytesPerSecond = keepsUp || cutOff ? 0 : Math.max(sentBytesPerSecond, remembered);
+    tickedAtMs = nowMs;
     scarce = nowMs - keptUpAtMs > LASTING_MS || (cutOff && nowMs - sharpFailedAtMs < REMEMBERED_MS);
     if (!lackedAtMs.isEmpty() && remotes.areAllFailing()) {
       health.failsAndStopsSite(PART, "viewers wait for a base layer that no source gives");
