@@ -19,6 +19,7 @@ import com.lumendome.edge.cache.machine.port.Waiter;
 import com.lumendome.edge.site.link.PeerShare;
 import com.lumendome.edge.site.session.TileSource;
 import com.lumendome.edge.site.session.TileSource.Show;
+import com.lumendome.host.ThreadPriority;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Manifest;
@@ -85,6 +86,16 @@ public final class Cache implements TileSource, SiteCache, AutoCloseable {
   /** A source whose sockets lie on these threads has its bytes hashed where they arrive. */
   public EventLoopGroup fetchThreads() {
     return fetchThreads.group;
+  }
+
+  /** See {@link CacheMachine#isShortOfCpu}. */
+  public boolean isShortOfCpu() {
+    return machine.isShortOfCpu();
+  }
+
+  /** For the cache's own thread, which every fetch and every read passes. */
+  public void setNice(int nice) {
+    thread.execute(() -> ThreadPriority.set(nice));
   }
 
   /** Sets where to fetch from, by node id. It may be called again when the cluster changes. */

@@ -183,11 +183,12 @@ public final class EdgeServer {
             nice -> {
               TickPriority.setForSite(nice);
               port.onServingThreads(() -> ThreadPriority.set(nice));
-            });
+            },
+            cache::setNice);
     driver.direct(
         rule -> {
           port.follow(rule);
-          priority.follow(driver.site().hasCpuOnlyForBase());
+          priority.follow(driver.site().hasCpuOnlyForBase(), cache.isShortOfCpu());
         });
     node.start();
     node.loop().start(assembly.machine(driver), driver.site().tickUs());

@@ -222,6 +222,11 @@ public final class CacheMachine implements TileSource, SiteCache {
     return fetcher.load.lateUs();
   }
 
+  /** Whether what is fetched waits for this site's own CPU. Any thread may ask. */
+  public boolean isShortOfCpu() {
+    return fetcher.load.isShortOfCpu();
+  }
+
   @Override
   public PeerShare peerShare() {
     return outbox;

@@ -19,16 +19,25 @@ public final class TickPriority {
   /** Every viewer waits while the site's thread has no core, so it goes before the writers too. */
   private static final int SITE_NICE = -15;
 
+  /**
+   * Every fetch passes the cache's one thread. Behind the writers it waited for a core longer than
+   * it ran, and a cold site sold less while cores idled. See journal/site-time.md.
+   */
+  private static final int BUSY_CACHE_NICE = -10;
+
   private static final int AMPLE_CORES = 4;
 
   private final boolean ample;
   private final IntConsumer setNice;
+  private final IntConsumer setCacheNice;
   private boolean raised;
+  private boolean cacheRaised;
 
-  /** Takes a way to give the site's thread and the writers a nice value. */
-  public TickPriority(int cores, IntConsumer setNice) {
+  /** Takes ways to give a nice value to the site's thread and the writers, and to the cache's. */
+  public TickPriority(int cores, IntConsumer setNice, IntConsumer setCacheNice) {
     ample = cores >= AMPLE_CORES;
     this.setNice = setNice;
+    this.setCacheNice = setCacheNice;
   }
 
   /** On the site's thread, which keeps the usual value if the system allows it no more. */
@@ -40,10 +49,14 @@ public final class TickPriority {
   }
 
   /** Call it after each tick. */
-  public void follow(boolean cpuOnlyForBase) {
+  public void follow(boolean cpuOnlyForBase, boolean fetchesWaitForCpu) {
     if (raised != (ample || cpuOnlyForBase)) {
       raised = !raised;
       setNice.accept(raised ? NICE : 0);
+    }
+    if (cacheRaised != (ample && fetchesWaitForCpu)) {
+      cacheRaised = !cacheRaised;
+      setCacheNice.accept(cacheRaised ? BUSY_CACHE_NICE : 0);
     }
   }
 }

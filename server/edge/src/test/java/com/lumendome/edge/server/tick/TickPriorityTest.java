@@ -18,9 +18,27 @@ class TickPriorityTest {
     assertThat(niceValues(4, false, true, false)).containsExactly(-5);
   }
 
+  @Test
+  void theCacheGoesBeforeTheWritersOnlyWhileFetchesWaitForCpu() {
+    assertThat(cacheNiceValues(4, false, true, true, false, false)).containsExactly(-10, 0);
+  }
+
+  @Test
+  void onFewCoresTheCacheNeverGoesBeforeTheSite() {
+    assertThat(cacheNiceValues(3, false, true)).isEmpty();
+  }
+
+  private static List<Integer> cacheNiceValues(int cores, Boolean... fetchesWaitForCpu) {
+    List<Integer> values = new ArrayList<>();
+    TickPriority priority = new TickPriority(cores, _ -> {}, values::add);
+    Stream.of(fetchesWaitForCpu).forEach(wait -> priority.follow(false, wait));
+    return values;
+  }
+
   private static List<Integer> niceValues(int cores, Boolean... cpuOnlyForBase) {
     List<Integer> values = new ArrayList<>();
-    Stream.of(cpuOnlyForBase).forEach(new TickPriority(cores, values::add)::follow);
+    TickPriority priority = new TickPriority(cores, values::add, _ -> {});
+    Stream.of(cpuOnlyForBase).forEach(onlyBase -> priority.follow(onlyBase, false));
     return values;
   }
 }
