@@ -42,6 +42,10 @@ The aim was 10,000 schedules with no late resume, and there was CPU only for the
 
 A schedule ends before the mirror begins, so without `--mirrored` its sites are as cold as before. On the first 850 seeds, and with the cushion too, 8 such plays fail against the old product's 10. Of those, 1 against 2 stall in mid-play, and 0 against 0 resume late. That shows no harm, but so few plays could show only a gross one.
 
+### Fresh schedules on release 0.7.0
+
+These are from seed 3,400,000,000, by `lumen simulate --random N --tame --mirrored`. Of the first 1,500, at commit `543747f15`, nine failed: seven by a late start, and two by [a stall in mid-play](bugs/storm-stalls-in-mid-play.md).
+
 ### The next target
 
 A tenth of `scenarios/next-target.yaml` was played once, mirrored: 20,000 viewers on 24 uneven sites, 1,000 shows, and 20 Mbps of origin for each site. When 6,680 viewers lost their region, nobody stalled, and the slowest had a base layer after 1,427 ms. The full size was not played.

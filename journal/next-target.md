@@ -66,7 +66,7 @@ Half of the target was played with the table of a film of an orchestra, and judg
 | Its regrants' p99 | 130 ms |
 | Trace chunks that were saved when their viewers left | 82% |
 
-So next come the largest sites' CPU, and the traces, whose cause was not traced. The run took 14 minutes on four cores, with 21 GB alive and a record of 9.5 GB. **The whole was not played again.** With the film and a record it outgrew a heap of 37 GB at second 9. With neither, it was stopped at second 16, when 35 of 38 GB were alive. It should take about 48 GB, and 20 GB of disk.
+So next come the largest sites' CPU, and the traces, whose loss was later found to be [the simulator's](every-trace-saved.md#unsaved-in-large-simulations). The run took 14 minutes on four cores, with 21 GB alive and a record of 9.5 GB. **The whole was not played again.** With the film and a record it outgrew a heap of 37 GB at second 9. With neither, it was stopped at second 16, when 35 of 38 GB were alive. It should take about 48 GB, and 20 GB of disk.
 
 ## What the simulator needed
 
