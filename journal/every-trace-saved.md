@@ -47,4 +47,6 @@ Now nothing overtakes a message of 128 kB or more. Smaller ones still change pla
 | Before | 55.6% | 908 ms |
 | After | 100% | 329 ms |
 
+With 33,000 viewers, which is a group's share of the next target, all are saved too. The peak and the next target were not simulated again for this.
+
 The first guess was the stores' limit of 8,192 waiting writes, but their counters showed that none was turned away. `ClusterTest` has the rule.

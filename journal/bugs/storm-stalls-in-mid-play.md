@@ -5,7 +5,7 @@
 **Cause,** from the records and not from a trace.
 
 - In the first, a newcomer reaches two machines that are each paused for three quarters of the time. Between them they bring about a segment a second, so its buffer never grows. Each delivers often enough to be waited for, and the player dials few others or none, though its budget allows it.
-- In the second, a viewer with under 4 s in hand dials seven machines at once. The first to welcome it is cut off just afterwards, and the player has hung up on the others, the sound one among them. Its budget then allows about two dials a second, and the next five go to machines that fail too.
+- In the second, a viewer with under 4 s in hand dials seven machines at once. The first to welcome it is cut off just afterwards, and the player has hung up on the others, the sound one among them. Its budget then allows one or two dials a second, and the next five go to machines that fail too.
 
 **Not tried.** A player could go on dialing while its buffer stays under a second, whoever feeds it, and keep its other dials until a whole segment has come. Both add dials when sites are short of CPU, which [has fed a storm](../failover.md) before. A staged case of five sites, four of which flap in the same way, showed no stall in three seeds.
 
