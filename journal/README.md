@@ -160,7 +160,7 @@ the fix, what was tried in vain, and its test.
 | [Short tick](short-tick.md) | Large sites clear twice as often, in shorter bursts |
 | [Late writers](late-writers.md) | A shard whose thread is late gets less of the tick; no priority mends a join; the lab's shaper limits the largest runs |
 | [Large machines](large-machines.md) | Where an edge's cores go, and why 32 of them do not yet carry 58 Gbps |
-| [A soak](soak.md) | Quality and memory over two hours of one region |
+| [Soaks](soak.md) | Quality and memory over two hours of one region, and over one with a film and faults |
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |
 | [Where the peak's time goes](where-the-time-goes.md) | The main job at full size on 127 machines: each phase's tail, and what the machines did meanwhile |
 | [The next target](next-target.md) | Origins limited it first, once a region was lost; with kept tiles, the failover's own second does |

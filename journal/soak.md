@@ -1,4 +1,4 @@
-# Two hours of one region
+# Soaks of one region
 
 **Problem.** The longest run had been half an hour of one site, and in another, resident memory had not levelled off after 21 minutes.
 
@@ -21,7 +21,7 @@ Every promise held, nobody stalled, and `worst5_db` was 37.11. The table has mea
 
 ## With a film and faults
 
-`scenarios/soak-faults.yaml` is an hour of that, and a long run's summary now shows its drift. **The hour has not been played.** A cut of 14 minutes was, once: 1,035 viewers of a film of 2048 x 1024, and each of its eight faults once. It shared 22 cores with a load of 50 to 90, so its picture and timing say little.
+`scenarios/soak-faults.yaml` is an hour of that, and a long run's summary now shows its drift. A cut of 14 minutes was played first, once: 1,035 viewers of a film of 2048 x 1024, and each of its eight faults once. It shared 22 cores with a load of 50 to 90, so its picture and timing say little.
 
 | Until minute | 3 | 6 | 8 | 11 | 14 |
 |---|---|---|---|---|---|
@@ -36,3 +36,25 @@ Three other edges levelled off at 1,250 to 1,310 MB. That one, the origins and t
 ## The hour, on separate machines
 
 **Question.** Does picture or memory drift in an hour of a 4K film, churn and faults? The cut above could not say, since it shared its cores. The hour needs about 30 cores to itself and 10 GB for its record, so it gets eight machines: one for each site with its crowd, and three for the other nodes.
+
+**Answer.** The picture does not drift, and edges' memory hardly. Origins and stores still creep. **60 viewers started late,** all while their own machine's host took half of its CPU or more.
+
+This is one run of commit `543747f15`, by `lumen stage play`. The film was 8 s of four spheres side by side, at 3840 x 1920: the [choir, parade, orchestra and fireworks](untiled-rival.md). Each of the four shows repeated it. 13,500 viewers came and went, about 460 at a time, and were sent 1.4 TB. The sites' machines had four AMD EPYC cores. Memory was read from outside every 15 s, and the table has nodes that were never restarted.
+
+| Until minute | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| `mean_db` | 48.02 | 47.09 | 47.87 | 48.17 | 48.29 | 48.20 |
+| Wanted CPU that the sites' hosts took, % | 22 | 25 | 15 | 12 | 15 | 19 |
+| Late starts | 35 | 23 | 2 | 0 | 0 | 0 |
+| The edge that grew most, resident MB | 1,195 | 1,208 | 1,209 | 1,233 | 1,239 | 1,242 |
+| The edge that grew least | 1,299 | 1,305 | 1,307 | 1,310 | 1,315 | 1,313 |
+| An origin | 391 | 404 | 412 | 421 | 428 | 436 |
+| A registrar | 188 | 190 | 190 | 197 | 197 | 198 |
+| A trace store | 236 | 239 | 247 | 249 | 254 | 257 |
+
+- `worst5_db` was 40.73. The first ten minutes are flattered by the two in which the region filled, and the second ten had the most stolen CPU.
+- **The third promise was broken 60 times in 1,601,247 deadlines.** Each was a viewer's first segment, late by up to 3.1 s, and together they are all 53 s of stall. In the 15 s around each, the machine of that viewer's crowd lost 49 to 80% of the CPU that it wanted. The sites' machines were that short for 9% of the run. 57 were on one machine. So the hosts are the likely cause, but an edge shared each machine, and no run on quiet hosts has confirmed it.
+- The other promises held. 775 viewers failed over, and the slowest had its base layer after 2.9 s. 163 times a viewer left a site that had no planned fault.
+- **An origin grew by 8 MB in each ten minutes, to the end.** Its heap was not looked at, so a leak is not ruled out. The origin that was restarted reached the same size within 20 minutes, which speaks for a heap that settles.
+- Stores grew by about 20 MB in 50 minutes, twice as fast as in the run above. Their cache of viewings was still filling.
+- No edge or origin had more threads or open files at the end than at minute 10.
