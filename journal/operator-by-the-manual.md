@@ -26,7 +26,7 @@
 
 | Finding | What was done |
 |---|---|
-| The viewers of a lost group changed site once a second, all round the fleet: 122 moves each in two minutes. `seat` then counted only two thirds of their time | Handed on as a fault of the player |
+| The viewers of a lost group changed site once a second, all round the fleet: 122 moves each in two minutes. `seat` then counted only two thirds of their time | [The player waits longer after each such move](bugs/seatless-viewers-hop.md). In one repeat, each moved 5 to 7 times in 115 s, and `seat` counted 108 to 111 s. All were sharp again after the registrars' return |
 | After `keys rotate-tickets`, `status` exited with 0 while a site lacked the key. It objected only once a ticket had been signed with it, which is too late | A node's status names its newest ticket key, and `status` compares that. `RollOutTest` |
 | That site then raised two alerts, for its part and for its readiness | A node that is not ready stands for its parts. `AlertRulesTest` |
 | `restart ID --with` did not run the command for a node that was down, such as the one at which a roll-out had stopped. The manual offered it for a changed address too, where the node is as silent | It runs the command, and takes a process that has started since for the new one. `FleetRollOutTest` |
@@ -35,6 +35,8 @@
 | A set list's error named its last bad line | It names the first. `CaptionsTest` |
 | The manual's command for the sample player failed in the archive. It did not say that a failed node must be started before a roll-out goes on, why `route` shows 100% for a site that has only the base layer, or what the region `around s1` is | The manual says so |
 
+**A wrong guess.** In the walk-through the sample player fell from level 5 to 3 just as the drain was undone, with no cause of blur. It does so with no drain too: it turns its head, and goes on printing the level of the same tile. The manual now says that.
+
 Three things stay as they are. A whole roll-out still refuses to begin while a node is down, even with `--with`, since somebody should look at that node first. `--dry-run` does not foresee that a skipped node will stop a later wave. And with a `byte_scale`, `plan` scales bytes but not links.
 
 On these starved cores the demo once ended with "Viewing records are missing", for the site that it had just started again. Its verdicts were not affected.
@@ -42,7 +44,7 @@ On these starved cores the demo once ended with "Viewing records are missing", f
 ## What was not run
 
 - No container engine runs on the machine, so the image was not built, and the manifests were not applied. One edge ran as user 7100 from only the files that the Containerfile copies, with no home and a read-only cluster file.
-- systemd, several machines, a real balancer and a table of address ranges.
+- `restart --with` for a changed address, systemd, several machines, a real balancer and a table of address ranges.
 - The causes `link` and `sources`, a showing with viewers, and the dashboard's page of heat maps.
 - `./lumen test` and `demo --video`.
 
