@@ -22,10 +22,18 @@ At first no story unpublished a show that a site was still copying, or played fr
 
 | Find | How it showed | Cause |
 |---|---|---|
-| Warming waited for full owners | `upkeep`: `warm` took 32.7 s of the 17 that it may, and 29.3 s at d8a167d13 | Its progress halted for 3 s at a time, while the other sites gave 3 MB of 235. Each batch waited for owners that had no link to spare, and then went round them for only 0.5 s. After the fix it took 13.6 s |
-| A switch of cameras could stall | `terms`: one of twelve players stalled for 2.6 ms, just after a switch at a segment's end | The switch asked whether the next segment had come, and not whether it could be decoded yet |
+| [Warming waited for full owners](bugs/warming-waits-for-full-owners.md) | `upkeep`: `warm` took 32.7 s of the 17 that it may, and 29.3 s at d8a167d13 | Its progress halted for 3 s at a time, while the other sites gave 3 MB of 235. Each batch waited for owners that had no link to spare, and then went round them for only 0.5 s. After the fix it took 13.6 s |
+| [A switch of cameras could stall](bugs/camera-switch-stalls-or-outlasts-refund.md) | `terms`: one of twelve players stalled for 2.6 ms, just after a switch at a segment's end | The switch asked whether the next segment had come, and not whether it could be decoded yet |
 | A refunded viewer played on for 10.4 s, of the 10 that the judge allows | `terms`: it switched cameras every 4 s, with one site down. No site served it meanwhile | Each switch made the player forget that sites had refused its ticket, so it played out its buffer |
 | A prepared player was charged a stall | `terms`: four players, for 0.5 to 19 ms at their first frame | [Found separately too](bugs/prepared-player-stalls-at-start.md) |
+
+All four are fixed. The second and third depend on timing, so one good run of `terms` says little; the fixes have tests of their own in virtual time.
+
+### One that is open
+
+In `gate`, a backup from before the upgrade is restored, the log is rebuilt with `--skip-silent`, and the skipped site returns with two later deletes of traces. `upgrade finish` then exited with 3 in one run, and with 0 in another. It said that the stores hold chunks of those two viewers and lack their deletes, and that `control lost` would list that.
+
+The deletes did take effect: an export 4 s later had neither viewer, and every other judge held. By the code, the site can hand its deletes back only once the gate is passed, and the command reads the stores at once after it, so the two race. It should wait for the nodes that have something to hand back. That was found too late to change, and the story still demands status 0. The command's advice, to run it again, was not tried.
 
 ## The runs
 
@@ -37,7 +45,12 @@ Each was played once on each commit that is named.
 | 543747f15 | The plans `steering`, `machines`, `owners`, `erasure`, `random-1` and `withdrawals` | Passed |
 | 543747f15 | The story `terms` | **Failed** `denials` once in 2,288 tries, and `displays` for five players |
 | 543747f15 | The stories `groups`, `shares`, `undo` and `gate` | Passed |
-| 16342b720 | The plan `upkeep`, and the story `mirror` | Passed |
+| 16342b720 | The plans `upkeep`, `control`, `sites`, `flapping`, `clocks` and `deletes`, and the story `mirror` | Passed |
+| 16342b720 | The plan `backend` | **Did not finish.** After a power cut its three stores took 14 to 17 s to start, and the emptied one had not caught up when the next disk was due to go, at 19 s |
+| 5232c7800 | The histories `one-down`, `two-down`, `chaos-plans`, `lost-disks-plans`, `restores` and `upgrade-folder` | Passed |
+| 9ebb73025 | The other nine histories | Passed |
+| 9ebb73025 | The stories `terms` and `mirror`, and `undo` with seed 2 | Passed |
+| 9ebb73025 | The story `gate`, with seed 2 | **Failed** `steps`, by [the open bug](#one-that-is-open) |
 
 ## A wrong turn
 
