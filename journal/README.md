@@ -119,7 +119,7 @@ the fix, what was tried in vain, and its test.
 | [AV1](av1.md) | AV1's and x264's settings, and the plan for a title in both codecs |
 | [Untiled rival](untiled-rival.md) | Judge real films against one well-tuned plain stream, by the share of its link that matches it |
 | [Film ladder](film-ladder.md) | Three levels around what a full site buys, by the cost of the dearest view; one tile size; sound at 160 kb/s |
-| [Half the link](half-the-link.md) | A smaller base layer and higher levels miss the goal; x264 has nothing more to give; narrower tiles would pay at 8K |
+| [Half the link](half-the-link.md) | A smaller base layer and higher levels reach 0.55 of the link; the rest lies in still films' key frames and in the worst seconds |
 | [Link ledger](link-ledger.md) | Where a share of the link goes; anchors save 2% on the median film and are not built; what to try next |
 | [Two eyes and ambisonics](two-eyes-and-ambisonics.md) | Both eyes in one picture, a black half that is never sold, and a second stereo stream |
 | [Encoding in parts](encoding-in-parts.md) | Seek to a frame whose place no earlier one can change, and check the seams |

@@ -146,21 +146,52 @@ The drive hardly gets down to 2.5 kB, so its last two figures are rough. Choosin
 
 ## On the held-out films
 
-**The goal is missed.** At 4K the share fell from 0.55 to 0.53, and from 0.57 to 0.55 with decoders of 960 frames a second. That includes changes to the player, and one to the auction that was then left out ([the first fill](first-fill.md), whose commit was not kept). Without that one, a sample of the rows puts it at about 0.55, so the gain at the point of matching is small, and this entry has no whole measure of the encoder by itself. The base layer can go no lower: on slow decoders the worst 1% of frames is only 0.25 to 0.5 dB over 0.6.1's in the club and the fireworks, where it was 1.9 to 3.2. Without the auction's change it is already too low: in three of the five rows that were run again, the worst frames are up to 0.45 dB under 0.6.1's.
+**The goal is missed.** At 4K the share fell from 0.55 to 0.53, and from 0.57 to 0.55 with decoders of 960 frames a second. That includes changes to the player, and one to the auction that was then left out ([the first fill](first-fill.md), whose commit was not kept). Without that one, a sample of the rows puts it at about 0.55, so the gain at the point of matching is small, and this entry has no whole measure of the encoder by itself. The base layer can go no lower: on slow decoders the worst 1% of frames is only 0.25 to 0.5 dB over 0.6.1's in the club and the fireworks, where it was 1.9 to 3.2. Without the auction's change it was already too low: in three of the five rows that were run again, the worst frames were up to 0.45 dB under 0.6.1's. [A change to the player](slow-decoders.md#with-a-poorer-base-layer) later ended that.
 
 **The pictures.** A model looked at one frame of the orchestra, four tiles wide. Level 2 could hardly be told from the untiled stream, and no seam showed. The base layer is poor. Faces are smears and far players vanish, but the hall and the places of people are right, and the sharpening shows no rings.
 
-**Publishing** was meant to cost less than in 0.6.1, and costs about the same. The larger levels took back what the zones had saved. Two other changes alter no byte:
+**Publishing** was meant to cost less than in 0.6.1, and costs about the same. In one run each, the choir took 269 core-seconds against 256, 4 s of 5,760 pixels 264 against 269, and 3 s of the parade at 8K 331 against 360; trial encodings were a sixth of the first. The larger levels took back what the zones had saved. Two other changes alter no byte:
 
 - x264 finishes every picture only if it has a file to write them to, and opens that again for each. The file is now deleted while it runs, which halved a quick encoder's system time and left its PSNR the same.
 - A first publish probed and hashed the film again for each earlier encoding, and no longer does. That made no difference that one run of 8 s could show.
 
 Shows of 0.6.1 and of the encoding before this one were damaged, and mended byte for byte.
 
+## The release, measured
+
+The manual's tables had been made with the auction's changes that stayed out, and the films were lost. So all seven were made again [by the same recipe](untiled-rival.md#the-films), published with no options, and compared at commit `543747f15`. [The manual](../docs/results/quality.md#against-an-untiled-stream) has every row.
+The new films stand for the old: the untiled stream's `worst5_db` came within 0.2 dB of the earlier figure in every row.
+
+Release 0.6.1 has no measure of the worst frames. So it was built with commit `82fe0dfb1` picked onto it, which adds that and changes no player or auction, and played the shows that its own `publish` made.
+
+These are the means of the ten rows at 4K, on the whole link, with two seeds each. Each row differs from the one above by the change that it names, and by others that should not touch the picture.
+
+| Code | `worst5_db` | Worst 1% of frames | `worst5_db`, 960 frames a second | Worst 1%, 960 frames a second |
+|---|---|---|---|---|
+| 0.6.1 | 43.55 | 41.52 | 43.02 | 39.29 |
+| `421d16f52`: the new encoding, lots that are due sooner, and credit by difficulty | 45.80 | 42.67 | | |
+| `9ab2f28ec`: a charge for bytes alone | | | 45.17 | 39.81 |
+| **`543747f15`: decoders follow the coming view** | **45.78** | **42.66** | **45.59** | **42.04** |
+| Not in the product: [a newcomer's lot is weighed again](bugs/first-second-is-poor.md) | 46.10 | 43.96 | | |
+
+- **The charge for bytes alone** costs 0.02 dB, since the decoders' change does nothing without a limit. Inflated bids [gain 0.43 dB](hard-pictures.md#in-the-release), where they gained 1.02.
+- **Decoding for the coming view** gains 0.42 dB, and 2.2 dB in the worst frames. Before it, three rows of ten were under 0.6.1's worst frames, by up to 0.51 dB. Now all are at least 1.6 dB over.
+- The encoder's parts were measured by themselves on the tuning films: [B frames](b-frames-in-turns.md), [the base layer](#the-base-layer) and [the ladder](#the-ladder).
+
+**A wrong guess.** The earlier tables had worst frames about 2 dB higher on still films, and we took that for a regression. But commit `421d16f52` gives the same. A log of each frame put 44% of the worst ones in the viewers' first two segments. Mending that alone brings the 4K rows to within 0.2 dB of the earlier tables, so most of what had been credited to the first fill was probably this.
+
 ## What is left
+
+The share is 0.55, and the goal 0.5. Between 0.4 and 0.6 of the link, a factor of e is worth 6.1 dB, so 0.6 dB is missing. Two things show where it is.
+
+- **The worst seconds.** By `mean_db` the share is 0.50. On 0.6 of the link our `worst5_db` lies 1.5 dB under our mean, and the stream's 0.9 under its own. A turn costs tiles something and the stream nothing, and [no constant of the auction](first-fill.md#options) levels that.
+- **Still films.** The choir and the orchestra need 0.61 to 0.68 of the link, and the other four films 0.44 to 0.54. Tiles pay for [a key frame in every second](#where-a-tiles-bytes-go), which only anchors would spare.
 
 | | Link saved | Work |
 |---|---|---|
+| [Anchors](link-ledger.md#anchors) | 40% on the stillest tuning film, and at most 5% on others, simulated | The format, the protocol, the auction and the player |
+| [A newcomer's first second](bugs/first-second-is-poor.md) | 2%: from 0.549 to 0.539 at 4K, and less in a longer run | Three lines, and the faults behind two tests of late starts |
+| [The first fill](first-fill.md) | About 1%, simulated | The same faults |
 | Narrower low levels, at 8K | About 8% there | The player's plan of decoders |
 | Leaving out the digests of a proof that the player has seen | 1.4%, computed | The protocol, and state at both ends |
 | Leaving out the frames' headers, for the player to write | 1.3%, computed | The format. Every client would have to write H.264 headers |

@@ -82,7 +82,7 @@ The synthetic show, with 200 viewers (spread, aligned and recorded; seeds 1001 a
 A tile's *difficulty* is its size at level 2 times its MSE to the power of 0.75, which is in proportion to the bytes that it needs for any one MSE. It gains only where a film's hard parts lie together, as in the parade. Our films are mosaics, and probably more even than a stage under a dark roof.
 
 A lot's payment is divided by the mean difficulty of its bid. A wide bid then pays less for its easy tiles, so we also tried charging each tile by its own. That gave the parade 41.84 and the light tables 41.59.
-It is not in the product. With it, one viewer in `OverloadStoriesTest.fourRecoverOnceALostRegionIsBack` stalled for 1.9 s, some 18 s after the region's return, and that was not traced.
+That was never in the product. With it, one viewer in `OverloadStoriesTest.fourRecoverOnceALostRegionIsBack` stalled for 1.9 s, some 18 s after the region's return, and that was not traced.
 This is the change in `mean_db` with one cheater in 20, among 2,000 recorded heads on the parade for 30 s:
 
 | Cheat | Cheaters, before | By the bid | By the tile | Others, before | By the bid | By the tile |
@@ -109,6 +109,19 @@ These options were tried on the charge by the tile. They are means over three tu
 | Debt halves a bid's worth after 0.4 s, not 1 | 39.03 | 0.60 | 0.15 |
 
 Every way to hold cheaters to their old gain took the honest viewers' gain away, or more. The difficulty gains 0.4 dB on the one uneven film, and doubles what such cheaters gain and cost. **So it was removed;** commit `1f8582e0b` has it.
+
+### In the release
+
+The parade was measured again in the same way at commit `543747f15`, in its new encoding, with seed 1001. `lumen bench cheaters` plays only the synthetic show, so a few lines called `Simulation.measure` with each `Cheat`. With no cheater, those viewers had a `mean_db` of 46.06, and the others 46.11.
+
+| Cheat | Cheaters' change | Others' change |
+|---|---|---|
+| Inflated bids | +0.43 | -0.06 |
+| Faked turns | -4.19 | -0.05 |
+| Faked deadlines | 0.00 | -0.02 |
+| Reconnecting | -4.85 | -0.07 |
+
+So the one cheat that pays gains no more than the 0.53 dB of before.
 
 ## Not taken
 

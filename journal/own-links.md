@@ -98,3 +98,10 @@ Tables of `publish` with no options, 24 glancing viewers for 60 s, and one seed.
 
 **Without the fixes the goal is met in four rows, and missed by 0.14 and 0.06 dB. With them it is met in five, and the choir at 5 Mbps ties.** The worst frames stay 1.4 to 3.5 dB under the stream's. On the church, a tuning film whose stillness suits long GOPs, 5 Mbps is still 0.7 dB short.
 With the choir of 0.6.1 at 5 Mbps, a still head goes from 40.03 to 41.39 dB, which is more than the 1.05 that it had lost, and recorded heads from 38.64 to 38.95.
+
+## The release, measured
+
+[The manual](../docs/results/quality.md#behind-a-viewers-own-link) has the figures of the product, which lacks both fixes. The goal is met in five rows of eight, by 0.17 to 1.2 dB. The other three miss it by 0.02 to 0.06 dB, which one seed cannot tell from a tie. The fireworks and the orchestra were not run at 15 Mbps, for lack of CPU.
+
+The films and the heads were made anew, so a row differs from the table above by up to 0.5 dB. Each head looks level, starts its first glance at a random time in the first 6 s, and turns along half a cosine.
+The scenario gives the site 24 times the own link, which sets the stream's rate, and `compare --link-scales 10` plays it with room. Viewers under 10 Mbps are left out of every score, so that build had `SimulatedViewer.SLOW_LINK_MBPS` set to 1.

@@ -66,3 +66,5 @@ These are one run each of 30 viewers for 35 s on the whole link: the busker with
 At 600 frames a second the busker's worst frames go from 29.3 to 30.0 dB, and at 300 from 26.6 to 26.8. With one tile at a time in a decoder, as in AV1, the synthetic show's stay at 35.2 at 1,920, and go from 31.8 to 32.4 at 960.
 
 **What failed,** in runs of 60 viewers. Tiles 120 ms early, in place of 50, gained nothing. To refuse a sharper tile while a poorer one plays lost 1.0 dB of `worst5_db`. A blur of 9 degrees in place of 5 lost 2 dB of the worst frames, which was the first sign that the decoders' time went to the wrong tiles.
+
+**On the held-out films** this change gains [0.42 dB, and 2.2 dB in the worst frames](half-the-link.md#the-release-measured). On the synthetic show, `worst5_db` is now 36.39 at 960 frames a second, where 0.6.0 had 36.24, and 34.70 at 600, where it had 34.82.
