@@ -2,7 +2,7 @@
 
 **Question.** What limits 200,000 viewers on 240 uneven sites with 1,000 two-hour shows first?
 
-**Answer.** The origins, once a region is lost. Its viewers go to sites that do not hold their shows. [With kept tiles](#with-kept-tiles), it is the second that their failover takes.
+**Answer.** The origins, once a region is lost. Its viewers go to sites that do not hold their shows. [With kept tiles](#with-kept-tiles), it is the second that their failover takes, [also at full size](#the-whole-judged).
 
 ## At full size
 
@@ -66,7 +66,7 @@ Half of the target was played with the table of a film of an orchestra, and judg
 | Its regrants' p99 | 130 ms |
 | Trace chunks that were saved when their viewers left | 82% |
 
-So next come the largest sites' CPU, and the traces, whose loss was later found to be [the simulator's](every-trace-saved.md#unsaved-in-large-simulations). The run took 14 minutes on four cores, with 21 GB alive and a record of 9.5 GB. **The whole was not played again.** With the film and a record it outgrew a heap of 37 GB at second 9. With neither, it was stopped at second 16, when 35 of 38 GB were alive. It should take about 48 GB, and 20 GB of disk.
+So next come the largest sites' CPU, and the traces, whose loss was later found to be [the simulator's](every-trace-saved.md#unsaved-in-large-simulations). The run took 14 minutes on four cores, with 21 GB alive and a record of 9.5 GB. The whole did not fit then. With the film and a record it outgrew a heap of 37 GB at second 9. With neither, it was stopped at second 16, when 35 of 38 GB were alive. It should take about 48 GB, and 20 GB of disk.
 
 ## What the simulator needed
 
@@ -79,3 +79,34 @@ The run took 56 minutes on two shared cores, 91 minutes of CPU and 37 GB. Its pr
 ## The whole, judged
 
 **Question.** Do the promises hold at full size behind narrow origins, and do the lost region's viewers get 34 dB? That needs a machine with 64 GB and 20 GB of disk to itself.
+
+**Answer.** The promises hold, and nobody stalls. **The 34 dB are missed at 14 of the 60 lost sites,** which have 54% of that region's viewer-seconds.
+
+This is one run of commit `9ebb73025`, with the orchestra's [4K mosaic](untiled-rival.md) as every show's `video`. It took 9 minutes on 24 cores, with up to 43 GB alive in a heap of 58, and 18 GB of disk.
+
+| Figure | Value |
+|---|---|
+| Deadlines missed, of 2,618,364 | 0 |
+| Viewers that failed over | 52,224 |
+| Their base layer came after, p50 and slowest | 0.96 and 1.50 s |
+| Their grants | 1.18 and 1.66 s |
+| `worst5_db` | 39.12 |
+| The same on links under 10 Mbps | 35.92 |
+| The lost region's median site | 34.64 |
+| Its best site | 39.75 |
+| **Its worst site, which is its largest, with 8,638 viewers** | **31.90** |
+| The worst site of the other regions | 39.37 |
+| Sent by the origins, on average | 0.21 Gbps of 4.8 |
+| The largest site's viewers | 17,102 |
+| Its link, on average | 87 Gbps of 100 |
+| Its cores, of 32, on average | 25.3 |
+| Its regrants' p99 and longest | 104 and 259 ms |
+| Trace chunks that were saved | 659,086 of 659,087 |
+
+**What limits it first is the time of a failover.** The base layer's share of all views rises to 15% for about a second after the crash, and is under 1% a second later. Sites at the region's two ends, whose neighbors live, score 37 to 40 dB. Those in its middle score 32 to 35. The origins are nearly idle, and no site passed its capacity.
+
+The figure depends on the run's length. A viewer is scored for about 12 s, so one blurred second is more than its worst 5%. The worst site had 5.8% of its view at the base layer.
+
+**Next come the largest site's link and CPU,** whose regrants already miss their 100 ms. The traces' backlog of the earlier runs is gone.
+
+The run ends 6 s after the crash. It has no premiere, crowd maps or sales, and its costs of CPU are the simulator's constants. The synthetic show, which did worse at a tenth of the size, was not played whole.

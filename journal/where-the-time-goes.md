@@ -75,7 +75,7 @@ Each had a million deadlines. No tile was wrong, no link overbooked, no viewer g
 
 - **Viewers who fled lost most, and that is the rig's network.** A crashed site's machine took in 2.3 Gbps where its viewers had had 7, so a quarter of their view stayed at the base layer.
 - **The two MinIO servers were full,** at 4 to 5 Gbps each before the crash. Sites with free disk fetch popular shows at 2% of their link, and a bucket cannot tell those fetches from a premiere's. Some sites' premiere then had no sharp tiles for a second or two, which is enough to cost a site's `worst5_db` up to 9 dB.
-- **Sites that were short of sources also sent less to their own viewers,** whose shows they had on disk: 128 Gbps in all, against 171 simulated.
+- **Sites that were short of sources also sent less to their own viewers,** whose shows they had on disk: 128 Gbps in all, against 171 simulated. [A bug that does this](bugs/refuge-sells-less-and-less.md) has since been fixed, but the peak was not played again.
 - **Machines differ twofold with nothing stolen.** At a full link an edge took 2.2 to 4.4 cores for 10 Gbps. The slow ones share real cores with other tenants, we suppose. On the slowest, edge and crowd together wanted more than the machine had, and its rate swung between 1 and 7 Gbps.
 - **Edges' threads waited for a core as long as they ran,** 3.1 s in each second, though three of eight cores were idle on average. A tick wakes them all at once.
 
