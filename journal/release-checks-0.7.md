@@ -1,23 +1,62 @@
 # The release checks of 0.7.0
 
 The *outside cases* are 345 scripts, each of which repeats one bug that an earlier review found. They are not in this repository. Version 0.7.0 changed how maps, deletes and shows are handled, and they had never all been played on it.
+All runs below had eleven cores of a virtual Xeon. None showed a loss of data or a wrong answer.
 
 ## The outside cases
 
-They were played on `543747f15`, five at a time on eleven cores, each in a network namespace of its own. The cores were 50 to 90% busy.
+They were played on `543747f15`, five at a time, each in a network namespace of its own. That kept the cores 50 to 90% busy. Six whose set-up was mended last, or which need idle cores, were played on `5232c7800`.
 
 | Outcome | Cases |
 |---|---|
-| Passed | 336 |
+| Passed | 338 |
 | Failed | 6 |
-| Not set up | 2 |
-| Not played | 1 |
+| Not set up | 1 |
+| Not played | 0 |
 
-25 cases and four of their shared modules needed [another set-up](replaced-tests.md#the-outside-cases). None showed a loss or a wrong answer.
+25 cases and four of their shared modules needed [another set-up](replaced-tests.md#the-outside-cases), and count by their copies unless the copy is easier. Many cases also pass if the product clearly refuses what they try. No control run was played.
 
-These failed: `power-cut-with-dead-registrar-darkens-fleet`, `lost-first-registrars-blur-every-region`, `tenth-denies-sharp`, `republished-show-is-unknown`, `random-faults` and `missed-unpublish-no-alert`.
-`drained-machine-closes-site-to-router` and `scattered-viewers-get-no-crowd-map` did not set up, and `av1-publish-starves-cluster` was not played.
+| Not passed | What it saw | Cause |
+|---|---|---|
+| `power-cut-with-dead-registrar-darkens-fleet` | No viewer had a picture 61 s after six of seven nodes were back | By design, the log [waits for one command](log-start.md) |
+| `lost-first-registrars-blur-every-region` | Four viewers kept 46% of their sharp bytes in both of two runs, and it asks for over half | It has two groups of registrars, and the [lost group's viewers](independent-groups.md) get only the base layer. On 0.6.1 nobody got a sharp tile |
+| `tenth-denies-sharp` | 180 viewers kept 68% of their sharp bytes, and it asks for over 70%. On idle cores they kept 71% | [An open bug](bugs/false-claims-take-sharp-tiles.md), whose figures lie on both sides of that bound |
+| `random-faults` | One of 237 first pictures came 110 ms late, and it allows 100. On idle cores every promise held | The cores were 95% busy, and the players' own thread was 120 ms late at that moment |
+| `republished-show-is-unknown` | An unpublished show stays off sale when it is published again without the operator's credential | A change that the changelog states. A copy that runs `publish --keep` passes |
+| `missed-unpublish-no-alert` | No alert named a site that had missed a revocation | Its Prometheus scrapes no registrar, so the rules take the log for down and [silence what follows](one-alert-a-fault.md). A copy that scrapes every node, as the manual says, passes |
+| `drained-machine-closes-site-to-router`, not set up | A site for 20 with one of two machines drained admits no 13th viewer | [Shares are fixed](fixed-shares.md). A copy with a site for 40 passes |
+
+## The outside scenarios
+
+Each of 19 scenarios says what should happen. 17 were played once on `0165f810b`. `region-collapse` and `one-down-one-paused` need 20 cores or more, and were not played. The last six real runs shared six of their cores with a linter.
+
+| Scenario | Result |
+|---|---|
+| `kb9-slow-links` | **159 of 1,800 deadlines were missed,** [on links of 2 Mbps](bugs/steady-slow-link-is-not-filled.md) |
+| `lte-start-half-idle-link` | **2 of 9,634 deadlines were missed,** against 1 on 0.6.1. That is [an open bug](bugs/slow-link-starts-late.md) |
+| `fleet-twentieth` | The worst 5% got 42.58 dB, and it asks for 42.66 |
+| `hot-cluster-two-hops` | The worst 5% got 39.9 dB, and it asks for about 40.3. The viewers are evenly spread |
+| `kb21-first-group` | Every promise held, with 21% of the view at the base layer. Which group's viewers those were was not checked |
+| The other twelve | Every promise held, and each did what it should |
+
+Of 40 simulated schedules that had once failed, 39 pass. In seed 503,890 three deadlines are missed, of which the one that is named is [a start](bugs/fault-in-first-seconds.md) that is 0.2 s late. Seeds now draw other jitter and loss, so these are no longer the runs that failed.
 
 ## Upgrading a playing cluster
 
-A cluster of `06140673` with 600 viewers was upgraded to `5232c7800` by [the manual](../docs/tasks/operating.md#upgrading), while 90 more joined with tickets that 0.6.1 had sold in advance. Nobody stalled.
+A cluster of `06140673` had two origins, three registrars, three trace stores and three sites for 400 viewers each. Each node had TLS and a network namespace of its own, with no added delay, at a byte scale of 0.02.
+600 Java players of 0.6.1 watched and uploaded traces, and compared every tile that they showed with the origin's. The cluster was upgraded by [the manual](../docs/tasks/operating.md#upgrading): `upgrade nodes`, `upgrade finish --dry-run` and `upgrade finish`.
+90 more players joined with tickets that 0.6.1 had sold in advance, 60 from the first restart on and 30 after the end. A storefront ordered a ticket twice a second, from the second origin if the first failed.
+
+| Upgrade to | `5232c7800` | `0165f810b` |
+|---|---|---|
+| Seconds for all three commands | 77 | 84 |
+| Stalls | 0 | 0 |
+| Slowest first picture, due at 2 s | 2.09 s | 2.20 s |
+| Tiles compared | 7,413,106 | 7,559,782 |
+| Wrong tiles | 0 | 0 |
+| Orders | 214 | 213 |
+| Failed orders | 0 | 0 |
+| Trace chunks saved | 18,631 | 17,969 |
+| Of those, missing from the export | 0 | 0 |
+
+Each time `viewings` listed all 690 viewers, and an advance ticket that 0.6.1 had revoked was still refused. The players' drawing threads were up to 0.6 s late at times. The first run shared its cores with the last of the cases for about 90 s.

@@ -177,19 +177,22 @@ Two tests that are new in 0.7.0 were eased after they failed. `UntiledRivalIT` p
 
 The [release checks](release-checks-0.7.md) played every case. These needed another set-up, and were played as copies. No limit, load or seed changed. No case lapsed: the two that upgrade a live cluster of 0.5.0 still pass.
 
+An independent model reader read the copies and their logs. It found `late-cancel-ends-next-showing`, `keepers-hiccup-blurs-whole-site` and `shows_kit` stricter, `missed-unpublish-no-alert` easier, and the rest as strict. The copies of `drained-machine-closes-site-to-router` and `republished-show-is-unknown`, named above, are easier too. Those three cases count as not passed.
+
 | Case or shared module | What the copy does | Why |
 |---|---|---|
 | `show-delete-holds-up-purge`, `disk-error-exits-as-bad-input`, `second-purge-on-full-disk`, `restore-erases-own-viewers`, `restore-during-expiry-is-erased`, `backups-in-order-keep-deleted-show`, `half-saved-setting-expires-traces`, `restore-drops-show-for-earlier-delete` | Runs registrars beside the stores | Stores and `traces` commands need the control log |
 | `moved-store-cannot-be-read`, `moved-store-votes-twice`, `second-dns-address` | Runs `map apply` after its edit | A copied file no longer changes the map |
-| `late-cancel-ends-next-showing`, `missed-unpublish-no-alert` | Delays or cuts packets with a firewall, not by addresses in a file. The first also goes on after status 3, where the case ended with a pass. The second also scrapes the registrars | Commands and nodes go by the map. With no leader in sight, the alert rules take the log for down and say only that |
+| `late-cancel-ends-next-showing` | Delays the command with a firewall, not by addresses in a file. It also goes on after status 3, where the case ended with a pass | Commands go by the map |
+| `missed-unpublish-no-alert` | Cuts the site off with a firewall. That alone **fails,** so it also scrapes the registrars | Nodes go by the map. With no leader in sight, the alert rules take the log for down and say only that |
 | `failed-show-delete-returns` | Holds the delete on its way to the registrars, not to the stores | A delete is a change of the log, so it can no longer reach only one store |
-| `restore-skips-sites-added-by-map` | Restores both before and after `control rebuild`, and needs the other viewer's chunk back | Stores are not ready without the log |
+| `restore-skips-sites-added-by-map` | Does not wait for the stores before its restore, which is refused. It restores again after `control rebuild` | Stores are not ready without the log |
 | `remembered-answers-fill-heap`, `many-revocations-crash-origin`, `contracts_kit` | Adds `format=2` to its calls of the log | The log refuses older programs |
 | `keepers-hiccup-blurs-whole-site`, `renamed-site-overbooks-link`, `split-site-starves-machine`, `unleased-machine-keeps-viewers-blurred` | Reads no `keeper` or `leased` | Shares are fixed. The two edits are refused, which their cases allow |
 | `repair-misses-folder-with-serial` | Does not need the damaged show to be listed before its repair | A show that cannot be played is off sale. This set-up failed on 0.6.1 too |
 | `emptied-full-store-runs-on` | Empties subfolders too | A store keeps a copy of the log |
-| `full-disk-cuts-frame`, `replaced-film-sticks` | Waits for the work files under their new names | |
-| `operating_kit`, `video_kit` | Names a class in its new package; reads a `video3` manifest | |
+| `full-disk-cuts-frame`, `replaced-film-sticks` | Waits for the work files under their new names | They are now named by width and by mix |
+| `operating_kit`, `video_kit` | Names a class in its new package; reads a `video3` manifest | The class moved, and films have a new format |
 | `shows_kit` | Reads an extent's length, and counts a cut file as empty | The length replaced the mark `LDX1` |
 
 ## Damaged folders
