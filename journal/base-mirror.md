@@ -44,7 +44,24 @@ A schedule ends before the mirror begins, so without `--mirrored` its sites are 
 
 ### Fresh schedules on release 0.7.0
 
-These are from seed 3,400,000,000, by `lumen simulate --random N --tame --mirrored`. Of the first 1,500, at commit `543747f15`, nine failed: seven by a late start, and two by [a stall in mid-play](bugs/storm-stalls-in-mid-play.md).
+These follow each other from seed 3,400,000,000, by `lumen simulate --random N --tame --mirrored`. The product changed twice on the way. The second column was played just before a rebase onto deletions of unused code.
+
+| Cause | `543747f15` | `afa4d3558` | `1bc8e6cbc` | All |
+|---|---|---|---|---|
+| Plays | 1,500 | 1,000 | 1,500 | 4,000 |
+| Late start, in a dropout | 2 | 0 | 2 | 4 |
+| Late start, on edges of one core | 5 | 1 | 2 | 8 |
+| Late start, for another reason | 1 | 0 | 0 | 1 |
+| Stall in mid-play | 2 | 0 | 0 | 2 |
+| Late resume | 0 | 0 | 1 | 1 |
+| Undecided, or another promise broken | 0 | 0 | 0 | 0 |
+| Plays that fail | 9 | 1 | 5 | 15 |
+
+One play has two causes. That is 0.4% of plays, against 0.5% above and 1.1% for the old product, on other seeds. The columns differ by no more than chance would make them. **The aim of 10,000 with no stall in mid-play and no late resume is missed.**
+
+- The two stalls are [a new open bug](bugs/storm-stalls-in-mid-play.md). No change was aimed at them, so the later zeros are no sign of a fix.
+- The late resume, of 3.07 s in schedule 3,400,005,978, waited 2 s for its welcome at [an edge of one slow core](bugs/slow-cores-are-late.md).
+- The other late start, in schedule 3,400,002,786, was at a machine that took 1.4 s to bring the first segment, among others that failed.
 
 ### The next target
 
