@@ -162,6 +162,8 @@ the fix, what was tried in vain, and its test.
 | [Large machines](large-machines.md) | Where an edge's cores go, and why 32 of them do not yet carry 58 Gbps |
 | [Soaks](soak.md) | Quality and memory over two hours of one region, and over one with a film and faults |
 | [Versions side by side](versions.md) | The headline figures of 0.1.0, 0.5.0 and 0.6.0, what cold caches cost, and figures that were not retaken |
+| [Release 0.7.0 beside earlier ones](figures-0.7.md) | Every run of 0.1.0, 0.6.1 and 0.7.0 in turn, and the goals for speed that were missed |
+| [Where a cold site's time goes](site-time.md) | The cache's thread goes before the writers while fetches wait for CPU, and what keeps four cores from filling the link |
 | [Where the peak's time goes](where-the-time-goes.md) | The main job at full size on 127 machines: each phase's tail, and what the machines did meanwhile |
 | [The next target](next-target.md) | Origins limited it first, once a region was lost; with kept tiles, the failover's own second does |
 | [A base layer with GOPs](base-gops.md) | The old quality for two thirds of the bytes, and then a lower one; a GOP is bounded by what a join must wait for |
