@@ -39,16 +39,16 @@ The goals were a product no longer than 0.6.1's, no package of over 30 files, an
 
     git grep -I -c '' COMMIT -- core client server | grep /src/main/ | awk -F: '{n += $3} END {print n}'
 
-| | 0.6.1, `06140673` | 0.7.0, `ac88467c9` |
+| | 0.6.1, `06140673` | 0.7.0, `0165f810b` |
 |---|---|---|
-| Lines of the product | 117,596 | 131,689 |
-| Of them in `server` | 97,252 | 109,475 |
-| In `client` | 16,690 | 17,814 |
+| Lines of the product | 117,596 | 131,812 |
+| Of them in `server` | 97,252 | 109,560 |
+| In `client` | 16,690 | 17,852 |
 | In `core` | 3,654 | 4,400 |
 | Files in the largest package, with the lab's | 51 | 29 |
 | Class names used twice, with the lab's | 6 | 0 |
 
-The last two rows leave tests out, as `ModuleBoundariesTest` does. With them one package has 33 files, and five names are used twice.
+The last two rows leave tests out, as `ModuleBoundariesTest` does. With them one package has 35 files, and five names are used twice.
 
 The packager grew by 2,900 lines, the commands by 2,400 and the origin by 1,600. Imports grew by 1,800 in all, partly since packages were split.
 

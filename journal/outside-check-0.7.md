@@ -1,6 +1,6 @@
 # The outside check of 0.7.0
 
-The product's tests were written with its code, and mostly try one feature at a time. So a model tester that had written none of the product listed what the brief and the manual promise, recorded what clients send and get back while nodes fail under load, and judged those records.
+The product's tests were written with its code, and mostly try one feature at a time. So a model tester that had written none of the product listed what the goals and the manual promise, recorded what clients send and get back while nodes fail under load, and judged those records.
 
 - **Promised:** [`PROMISES.md`](../conformance/PROMISES.md) has each promise with its judge, or says that it has none.
 - **Recorded:** every message that a viewer gets, every sale, denial and command with its answer, every try of a ticket at a door, and every tile and base frame that the Java player displays. [The suite's page](../conformance/README.md) has the commands.
