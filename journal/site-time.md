@@ -27,7 +27,7 @@ This is the middle one, by bytes, of three runs of commit `0165f810b`. The job h
 | Other | 8% | 4% |
 | Idle | 12% | 3% |
 | Waiting for the disk, or taken by the host | 0% | 0% |
-| Threads in the cores' queues, on average | 5.9 | 5.4 |
+| Threads in the cores' queues, on average | 5.8 | 5.5 |
 | Why the last were last | Waiting for a core: handshakes waited four times as long as they ran | Waiting for a core: writers waited 1.7 times as long as they ran. Only 3 ms of the longest were the crowd's |
 
 **The edge took 115 core-seconds where the limit is 33,** which is 3.5 times. The limit is the profile's samples in what no design can leave out. For each Gbps fetched, SHA-256 takes 0.089 cores, AES-GCM 0.021 and the kernel's copy 0.013. For each Gbps sent, AES-GCM takes 0.023 and the copy 0.020. A join's limit is three round trips of 30 ms and one base layer, and a regrant's is one clearing.
@@ -36,7 +36,7 @@ This is the middle one, by bytes, of three runs of commit `0165f810b`. The job h
 
 ## The cause of the idle cores
 
-Before the change, 0.3 to 0.4 of the four cores idled while the site sold half of its link. A probe in the governor showed that `FetchShare` set the sales in nearly every tick, and that writes were under 15 ms late. That share goes by the longer of two waits: for the fetching threads, and for the cache's one thread. That thread ran 0.36 of the time and waited for a core 0.5, behind writers, readers and the site's thread, which all have a higher priority. So it was in effect 86% busy, and every fetch passes it.
+Before the change, 0.3 to 0.4 of the four cores idled while the site sold half of its link. A probe in the governor showed that `FetchShare` set the sales in nearly every tick, and that writes were mostly under 15 ms late. That share goes by the longer of two waits: for the fetching threads, and for the cache's one thread. That thread ran 0.36 of the time and waited for a core 0.5, behind writers, readers and the site's thread, which all have a higher priority. So it was in effect 86% busy, and every fetch passes it.
 
 Each row is a pair of runs, side by side on 16 cores each, which changed places in turn. The same code sends a quarter less so than alone.
 
@@ -58,7 +58,7 @@ The hosts took much CPU in the first pair of the first two groups. In the very f
 
 **Decision.** The last group was taken, for edges of four cores or more. It changes nothing at a site that fetches little, and the fetching threads' priority added nothing clear. It gains about a tenth of the bytes, and idle time falls to 0.1 cores. **It costs regrants 20 to 30 ms at p99,** and 100 in one pair, since the cores are now full and writes wait longer. It has shown no gain in `worst5_db`. The version that is always on did, perhaps because it also acts in the join's first second; the two were not played against each other.
 
-The rest of the rise from 4.1 Gbps to 7.3 is the host's: 0.6.1 also sent more on the second machine.
+The rest of the rise from 4.1 Gbps to 7.3 is probably the host's: 0.6.1 also sent more on the second machine.
 
 | Machine | Version | Gbps | `worst5_db` | Regrant p99, ms | Waited for the host, s |
 |---|---|---|---|---|---|
@@ -80,6 +80,6 @@ These were played three at a time on 10 or 11 cores each, in three rounds, each 
 
 ## What stands in the way
 
-The cores are now 97% busy, and the profile is flat. SHA-256 is 9% of it, the kernel's send 11% and sealing records 6%; no other method of ours has 3%. Scaling the threads that move bytes from 7.7 to 9.7 Gbps gives 4.6 cores, so an eighth of all work must go before the link is full, and more before the join is sharp. That takes several changes, none of them small: TLS records of our own in both directions, receiving into slabs, and a rehearsal of the fetches.
+The cores are now 97% busy, and the profile is flat. SHA-256 is 9% of it, the kernel's send 11% and sealing records 6%; no other method of ours has 3%, and 22% lie outside our code, as in Netty's receiving and the collector. Scaling the threads that move bytes from 7.7 to 9.7 Gbps gives 4.6 cores, so an eighth of all work must go before the link is full, and more before the join is sharp. Two runs with six cores bear that out: they sent 9.24 and 9.29 Gbps for 36.6 dB, and took 4.72 and 4.95 cores. That takes several changes, none of them small: TLS records of our own in both directions, receiving into slabs, and a rehearsal of the fetches.
 
 **Tests.** `TickPriorityTest` has the rule. No test shows that the thread gets the value.
