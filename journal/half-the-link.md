@@ -159,7 +159,7 @@ Shows of 0.6.1 and of the encoding before this one were damaged, and mended byte
 
 ## The release, measured
 
-The manual's tables had been made with the auction's changes that stayed out, and the films were lost. So all seven were made again [by the same recipe](untiled-rival.md#the-films), published with no options, and compared at commit `543747f15`. [The manual](../docs/results/quality.md#against-an-untiled-stream) has every row.
+The manual's tables had been made with the auction's changes that stayed out, and the films were lost. So all seven were made again [by the same recipe](untiled-rival.md#the-films), published with no options, and compared at commit `543747f15`. [The manual](../docs/results/quality.md#against-an-untiled-stream) has every row. The choir's and the fireworks' eight rows were repeated at `e255be7b3`, after the release's later fixes, and gave exactly the same figures.
 The new films stand for the old: the untiled stream's `worst5_db` came within 0.2 dB of the earlier figure in every row.
 
 Release 0.6.1 has no measure of the worst frames. So it was built with commit `82fe0dfb1` picked onto it, which adds that and changes no player or auction, and played the shows that its own `publish` made.

@@ -129,3 +129,15 @@ Twice more, in the same way. The checker passed every run, but each version had 
 | 5e575952 | 36.24 | 2.16 | 2,624 | 16 | 83 | 110 |
 | 0.6.0 | 36.24 | 1.99 | 1,655 | 10 | 91 | 108 |
 | 5e575952 | 36.24 | 2.45 | 2,617 | 7 | 93 | 121 |
+
+## Steering in 0.7.0
+
+[The manual's table](../docs/results/quality.md#with-steering) was simulated again at commit `e255be7b3`, with no stall. No figure moved by more than 0.13 dB. These were the figures of 0.6.0, at `dff5a1db`.
+
+| Policy | Steering | Link | `fleet-twentieth` | The same, warm | `region-tenth` | `hot-cluster` |
+|---|---|---|---|---|---|---|
+| `lumen` | `price` | 1 x | 42.58 | 42.84 | 40.80 | 39.32 |
+| `lumen` | `off` | 1 x | 36.67 | 36.98 | 36.54 | 36.40 |
+| `dragonfly` | `off` | 4 x | 40.30 | 40.90 | 39.75 | 39.87 |
+| `dragonfly` | `load` | 1 x | 39.93 | 40.59 | 38.37 | 37.24 |
+| `dragonfly` | `load` | 2 x | 40.71 | 42.01 | 40.83 | 39.60 |
