@@ -63,6 +63,8 @@ One play has two causes. That is 0.4% of plays, against 0.5% above and 1.1% for 
 - The late resume, of 3.07 s in schedule 3,400,005,978, waited 2 s for its welcome at [an edge of one slow core](bugs/slow-cores-are-late.md).
 - The other late start, in schedule 3,400,002,786, was at a machine that took 1.4 s to bring the first segment, among others that failed.
 
+Then 1,750 more were played at `1bc8e6cbc` without `--tame`, in runs of 250 from seed 3,500,000,000 and each 500th after it. None of the 875 wild ones failed. Of the 875 tame ones, two started late, one of them on one core. Schedule 3,500,002,142 resumed after 3.12 s with no stall, as [its move met a crash](bugs/unnoticed-crash-resumes-late.md). So in all, 18 of 4,875 tame plays failed, 14 of them by a late start.
+
 ### The next target
 
 A tenth of `scenarios/next-target.yaml` was played once, mirrored: 20,000 viewers on 24 uneven sites, 1,000 shows, and 20 Mbps of origin for each site. When 6,680 viewers lost their region, nobody stalled, and the slowest had a base layer after 1,427 ms. The full size was not played.
