@@ -31,9 +31,9 @@ All four are fixed. The second and third depend on timing, so one good run of `t
 
 ### One that is open
 
-In `gate`, a backup from before the upgrade is restored, the log is rebuilt with `--skip-silent`, and the skipped site returns with two later deletes of traces. `upgrade finish` then exited with 3 in one run, and with 0 in another. It said that the stores hold chunks of those two viewers and lack their deletes, and that `control lost` would list that.
+In `gate`, a backup from before the upgrade is restored, the log is rebuilt with `--skip-silent`, and the skipped site returns with two later deletes of traces. `upgrade finish` then exited with 3 in five runs of seven, and with 0 in the others. It said that the stores hold chunks of those two viewers and lack their deletes, and that `control lost` would list that.
 
-The deletes did take effect: an export 4 s later had neither viewer, and every other judge held. By the code, the site can hand its deletes back only once the gate is passed, and the command reads the stores at once after it, so the two race. It should wait for the nodes that have something to hand back. That was found too late to change, and the story still demands status 0. The command's advice, to run it again, was not tried.
+The deletes did take effect: the export a few seconds later had neither viewer, and every other judge held. By the code, the site can hand its deletes back only once the gate is passed, and the command reads the stores at once after it, so the two race. It should wait for the nodes that have something to hand back. That was found too late to change, and the story still demands status 0. In three of those failures the command was run again at once, and exited with 0. Its stale note stayed in `control lost`.
 
 ## The runs
 
@@ -51,6 +51,29 @@ Each was played once on each commit that is named.
 | 9ebb73025 | The other nine histories | Passed |
 | 9ebb73025 | The stories `terms` and `mirror`, and `undo` with seed 2 | Passed |
 | 9ebb73025 | The story `gate`, with seed 2 | **Failed** `steps`, by [the open bug](#one-that-is-open) |
+
+## After the last change
+
+These ran on f9c1e91e5, whose code is the release's. `backend` had 14 cores to itself, the other plans seven, and the stories six.
+
+| Played | Outcome |
+|---|---|
+| All 13 plans, with 270 viewers | Passed. In `control`, the three judges that must fail did |
+| The stories `terms`, `groups`, `shares`, `mirror` and `undo` | Passed |
+| The story `gate` | **Failed** `steps`, by the open bug. So did three of four more runs, with seeds 3 to 6, which added a second `upgrade finish`; those three shared the cores, with four or five each |
+| The histories `one-down`, `chaos-plans`, `restores` and `upgrade-folder` | Passed. The other eleven were not repeated |
+
+The twelve plans other than `control` gave these figures, with no violation and nothing undecided. In some of them the client itself ran late, by up to 1.4 s.
+
+| Promise | Checked | Closest |
+|---|---|---|
+| 1 | 5,645,847 tiles and base layers | |
+| 2 | 137,142 sums of a link, and 19,549 cases of one site at a time | |
+| 3 | 184,572 deadlines | 0.48 s early |
+| 4 | 180,260 cases of chunks | |
+| 5 | 2,098 resumes | 2.65 s |
+
+`warm` took 14.0 s of its 17. The campaign's default of 540 viewers was not played, nor were separate machines, and no judge watches the browser.
 
 ## A wrong turn
 
