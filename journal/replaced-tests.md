@@ -184,7 +184,7 @@ An independent model reader read the copies and their logs. It found `late-cance
 | `show-delete-holds-up-purge`, `disk-error-exits-as-bad-input`, `second-purge-on-full-disk`, `restore-erases-own-viewers`, `restore-during-expiry-is-erased`, `backups-in-order-keep-deleted-show`, `half-saved-setting-expires-traces`, `restore-drops-show-for-earlier-delete` | Runs registrars beside the stores | Stores and `traces` commands need the control log |
 | `moved-store-cannot-be-read`, `moved-store-votes-twice`, `second-dns-address` | Runs `map apply` after its edit | A copied file no longer changes the map |
 | `late-cancel-ends-next-showing` | Delays the command with a firewall, not by addresses in a file. It also goes on after status 3, where the case ended with a pass | Commands go by the map |
-| `missed-unpublish-no-alert` | Cuts the site off with a firewall. That alone **fails,** so it also scrapes the registrars | Nodes go by the map. With no leader in sight, the alert rules take the log for down and say only that |
+| `missed-unpublish-no-alert` | Cuts the site off with a firewall. That copy **failed,** and then passed once it also scraped the registrars | Nodes go by the map. With no leader in sight, the alert rules take the log for down and say only that |
 | `failed-show-delete-returns` | Holds the delete on its way to the registrars, not to the stores | A delete is a change of the log, so it can no longer reach only one store |
 | `restore-skips-sites-added-by-map` | Does not wait for the stores before its restore, which is refused. It restores again after `control rebuild` | Stores are not ready without the log |
 | `remembered-answers-fill-heap`, `many-revocations-crash-origin`, `contracts_kit` | Adds `format=2` to its calls of the log | The log refuses older programs |

@@ -11,7 +11,7 @@
 | `0165f810b` | 150 | 1,802 | 30 |
 | `0165f810b` | 116 | 1,813 | 24 |
 
-The simulator misses none of 1,830.
+A run beside other work missed 159 of 1,800, and one of `e255be7b3` on six idle cores missed 12 of 1,832. The simulator misses none, and nor did one run on the `kernel` network, where TCP does not meet the viewer's rate.
 
 **The cause is not known.** One viewer's record was read. Its base layers came every 1.1 to 1.3 s, all from one site, while beats on the same connection were hardly delayed. So its link seems to have had no queue, and the site or its TCP sent too slowly. The shapers dropped no packet.
 
