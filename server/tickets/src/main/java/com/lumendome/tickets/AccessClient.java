@@ -3,6 +3,7 @@ package com.lumendome.tickets;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteSpec;
+import com.lumendome.control.history.LogPosition;
 import com.lumendome.keys.TicketKeys;
 import com.lumendome.state.access.KeyLedger;
 import com.lumendome.state.map.KnownMap;
@@ -137,6 +138,15 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   }
 
   public Survey survey() {
+    return surveyAt(0);
+  }
+
+  /**
+   * An origin follows a rebuilt log a moment late, and does not know until then that sales may have
+   * been lost. So one that is in an earlier generation than this index is not up to date.
+   */
+  public Survey surveyAt(long logIndex) {
+    long generationStart = logIndex - logIndex % LogPosition.GENERATION;
     Map<String, Long> expiries = new TreeMap<>();
     List<KeyLedger.UnknownSales> unknown = new ArrayList<>();
     List<Instant> times = new ArrayList<>();
@@ -148,6 +158,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
               Optional.ofNullable(summary.unknownSales()).ifPresent(unknown::addAll);
               Optional.ofNullable(summary.originTime())
                   .filter(_ -> summary.informed() && summary.unknownSales() != null)
+                  .filter(_ -> summary.index() >= generationStart)
                   .ifPresent(times::add);
               Optional.ofNullable(summary.signsWith()).ifPresent(key -> signing.put(origin, key));
             });

@@ -62,7 +62,7 @@ public final class AccessRoutes {
   AccessRoutes(Node node, ControlLog log, BooleanSupplier informed, ClockExchange clocks) {
     this.log = log;
     node.routes()
-        .get(SUMMARY_PATH, Access.OPERATOR, _ -> summary(informed.getAsBoolean(), clocks))
+        .get(SUMMARY_PATH, Access.OPERATOR, _ -> summary(informed, clocks))
         .post(
             CONFIRM_PATH,
             Access.ORIGIN_OR_OPERATOR,
@@ -87,8 +87,10 @@ public final class AccessRoutes {
     signsWith = keyId;
   }
 
-  private Response summary(boolean informed, ClockExchange clocks) {
+  private Response summary(BooleanSupplier isInformed, ClockExchange clocks) {
+    // In this order, lest it be informed of one generation and give an index of the next.
     long index = log.index();
+    boolean informed = isInformed.getAsBoolean();
     AccessState state = log.part(AccessState.KIND);
     return Response.json(
         new Summary(

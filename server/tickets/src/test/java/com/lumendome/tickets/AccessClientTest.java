@@ -1,5 +1,6 @@
 package com.lumendome.tickets;
 
+import static com.lumendome.control.history.LogPosition.GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -8,13 +9,17 @@ import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
 import com.lumendome.state.MemoryLog;
 import com.lumendome.tickets.AccessClient.Delivery;
+import com.lumendome.tickets.AccessRoutes.Summary;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.Response;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -57,6 +62,24 @@ class AccessClientTest {
       cluster.start("s2");
 
       assertThat(confirm(cluster).inDoubt()).containsExactly("s2: no such path");
+    }
+  }
+
+  @Test
+  void noKeyIsFreeWhileTheOriginsHaveYetToFollowARebuiltLog() throws IOException {
+    Summary idle = new Summary(true, 9, Map.of(), Set.of(), Instant.now(), "2-00000000", List.of());
+    try (TestCluster cluster = new TestCluster(folder);
+        OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
+      for (String origin : List.of("origin1", "origin2")) {
+        cluster
+            .start(origin)
+            .routes()
+            .get(AccessRoutes.SUMMARY_PATH, Access.OPERATOR, _ -> Response.json(idle));
+      }
+      AccessClient origins = new AccessClient(cluster.file, operator);
+
+      assertThat(origins.surveyAt(GENERATION - 1).mayHaveTickets("1-00000000")).isFalse();
+      assertThat(origins.surveyAt(GENERATION).mayHaveTickets("1-00000000")).isTrue();
     }
   }
 

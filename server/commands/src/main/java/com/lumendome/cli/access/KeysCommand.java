@@ -120,8 +120,12 @@ public final class KeysCommand {
     }
     map.orRefuse("nothing was retired");
     AccessClient.Survey survey;
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
-      survey = new AccessClient(cluster, client).survey().forKeys(ticketKeys(cluster).madeAt());
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
+        ControlClient log = new ControlClient(cluster)) {
+      // Without the log no origin counts as up to date, so every key is kept.
+      long index = log.readIndex().exceptionally(_ -> Long.MAX_VALUE).join();
+      survey =
+          new AccessClient(cluster, client).surveyAt(index).forKeys(ticketKeys(cluster).madeAt());
     }
     TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
     out.println("Retired ticket keys: " + list(done.retired()));
