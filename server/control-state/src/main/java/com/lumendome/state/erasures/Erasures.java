@@ -19,7 +19,6 @@ import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,19 +41,11 @@ public final class Erasures implements ControlPart, DenialHolder {
   /** A chunk's encoding has no room for more. */
   public static final int MAX_GENERATION = 9_999_999;
 
-  /** Each takes 64 bytes of a snapshot, and about 170 of every node's heap. */
-  static final int MOST_BANS = 2_000_000;
-
   /** Nothing in it changes. */
   private record Standing(boolean inForce, Set<Long> lineages, Map<String, ShowEras> shows) {}
 
   private final ControlView state;
-  private final Set<Ban> banned = ConcurrentHashMap.newKeySet();
-
-  /** Guarded by this. */
-  private final List<Ban> oldestFirst = new ArrayList<>();
-
-  private volatile long fingerprint;
+  private final Bans bans = new Bans();
   private volatile Standing standing = new Standing(false, Set.of(), Map.of());
 
   private Erasures(ControlView state) {
@@ -67,26 +57,26 @@ public final class Erasures implements ControlPart, DenialHolder {
   }
 
   public boolean has(Ban ban) {
-    return banned.contains(ban);
+    return bans.has(ban);
   }
 
   /** Whether the viewer's data of this show is deleted, past and future. */
   public boolean bans(String viewer, Digest show) {
-    return !banned.isEmpty() && Ban.covering(viewer, show).stream().anyMatch(banned::contains);
+    return bans.count() > 0 && Ban.covering(viewer, show).stream().anyMatch(bans::has);
   }
 
   /** Up to so many of the bans that follow the first {@code skip}. The list only grows. */
-  public synchronized List<Ban> bansAfter(int skip, int most) {
-    return List.copyOf(oldestFirst.subList(skip, skip + Math.min(most, banCount() - skip)));
+  public List<Ban> bansAfter(int skip, int most) {
+    return bans.after(skip, most);
   }
 
   /** Equal for equal sets of bans, and 0 if there is none. */
   public long fingerprint() {
-    return fingerprint;
+    return bans.fingerprint();
   }
 
-  public synchronized int banCount() {
-    return oldestFirst.size();
+  public int banCount() {
+    return bans.count();
   }
 
   /** The one in which the show's chunks are saved now. */
@@ -119,22 +109,12 @@ public final class Erasures implements ControlPart, DenialHolder {
     List<Ban> news =
         change.keys().stream()
             .map(key -> Ban.parse(key).orElseThrow(() -> new BadInputException("it is no ban")))
-            .filter(ban -> !has(ban))
             .toList();
-    if (banCount() + news.size() > MOST_BANS) {
-      throw new BadInputException("a cluster holds up to " + MOST_BANS + " deletes of viewers");
-    }
+    bans.requireRoomFor(news);
     if (!change.imported()) {
       comeIntoForce();
     }
-    news.forEach(this::add);
-  }
-
-  private synchronized void add(Ban ban) {
-    if (banned.add(ban)) {
-      oldestFirst.add(ban);
-      fingerprint = fingerprint ^ ban.hash();
-    }
+    news.forEach(bans::add);
   }
 
   private void erase(EraseShow change) {
@@ -175,7 +155,7 @@ public final class Erasures implements ControlPart, DenialHolder {
   public List<Lost> missingFrom(ControlView log, long sharedUpTo) {
     Erasures present = in(log);
     ErasureSummary theirs = present.summary();
-    List<Ban> lost = bansAfter(0, MOST_BANS).stream().filter(ban -> !present.has(ban)).toList();
+    List<Ban> lost = bans.missingFrom(present.bans);
     List<Lost> missing = new ArrayList<>();
     // As imported ones they neither wait for the end of an upgrade nor cut one short.
     BanViewers.inBatches(lost, true).forEach(batch -> missing.add(new Repeat(Json.write(batch))));
@@ -201,26 +181,17 @@ public final class Erasures implements ControlPart, DenialHolder {
   }
 
   @Override
-  public synchronized void save(DataOutput out) throws IOException {
+  public void save(DataOutput out) throws IOException {
     Json.save(
         new Standing(
             standing.inForce, new TreeSet<>(standing.lineages), new TreeMap<>(standing.shows)),
         out);
-    out.writeInt(oldestFirst.size());
-    for (Ban ban : oldestFirst) {
-      out.write(ban.viewer().toBytes());
-      out.write(ban.show().toBytes());
-    }
+    bans.save(out);
   }
 
   @Override
   public void load(DataInput in) throws IOException {
     standing = Json.load(in, Standing.class);
-    byte[] bytes = new byte[2 * Digest.BYTES];
-    for (int left = in.readInt(); left > 0; left--) {
-      in.readFully(bytes);
-      ByteBuffer both = ByteBuffer.wrap(bytes);
-      add(new Ban(Digest.read(both), Digest.read(both)));
-    }
+    bans.load(in);
   }
 }
