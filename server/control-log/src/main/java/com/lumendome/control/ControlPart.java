@@ -9,8 +9,8 @@ import java.io.IOException;
  * so a part reads no clock, file or setting. One thread changes it while any thread reads it.
  *
  * <p>Its {@link PartKind} hands it a {@link ControlView} of the state that it belongs to, by which
- * it reads the other parts and the format. Before the gate it must apply, save and load exactly as
- * release 0.6.1 does.
+ * it reads the other parts and the format. In each {@link Format} it must apply, save and load
+ * exactly as the release that began that format does.
  */
 public interface ControlPart {
   /**
@@ -22,11 +22,11 @@ public interface ControlPart {
   byte[] apply(long index, byte[] change);
 
   /**
-   * Converts this part, at the gate's entry, and must not throw. The parts are converted in the
-   * order of {@code ControlParts}, and the view is past the gate only after the last. A log that
-   * begins in the present format never calls it.
+   * Converts this part from the format before {@code to}, at a gate's entry, and must not throw.
+   * The parts are converted in the order of {@code ControlParts}, and the view has the format only
+   * after the last. It is called for each step, and never for the format in which a log began.
    */
-  default void convert(long index) {}
+  default void convert(Format to, long index) {}
 
   void save(DataOutput out) throws IOException;
 

@@ -11,24 +11,24 @@ public interface ControlView {
   /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
   String clusterId();
 
-  /** False while the state is in the format that release 0.6.1 reads. See {@link FormatGate}. */
-  default boolean isPastGate() {
-    return part(FormatGate.KIND).isPassed();
+  /** Whether the state is in this format or a later one. See {@link FormatGate}. */
+  default boolean has(Format format) {
+    return part(FormatGate.KIND).format().includes(format);
   }
 
-  /** Whether the entry at this index, which this copy has, is in the format of release 0.6.1. */
-  default boolean isBeforeGate(long index) {
-    return !isPastGate() || index < part(FormatGate.KIND).passedAt();
+  /** Whether the entry at this index, which this copy has, was applied in an earlier format. */
+  default boolean isBefore(Format format, long index) {
+    return !has(format) || index < part(FormatGate.KIND).passedAt(format);
   }
 
   /**
-   * Refuses what nodes of the last release would not understand.
+   * Refuses what nodes of an earlier format would not understand.
    *
    * @param what such as "publishing"
    * @throws LogUnavailableException before the gate, naming the command that passes it
    */
-  default void requirePastGate(String what) {
-    if (!isPastGate()) {
+  default void require(Format format, String what) {
+    if (!has(format)) {
       throw FormatGate.closedTo(what);
     }
   }

@@ -1,40 +1,51 @@
 package com.lumendome.control;
 
 import com.lumendome.host.Json;
-import com.lumendome.media.BadInputException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The format of the control state, so that every node which applies an entry understands it. Format
- * 1 is what release 0.6.1 reads and writes. One entry, the <em>gate</em>, converts every part to
- * format 2, and from then on the log serves no older program. A new log begins in format 2.
+ * The {@link Format} of the control state, so that every node which applies an entry understands
+ * it. One entry, the <em>gate</em>, converts every part to the newest format, and from then on the
+ * log serves no older program. A new log begins in the newest format.
  */
 public final class FormatGate implements ControlPart {
   public static final PartKind<FormatGate> KIND =
-      PartKind.pastGate("format", _ -> new FormatGate());
+      PartKind.since(Format.OF_0_7, "format", _ -> new FormatGate());
 
-  /** The newest format that this program understands. */
-  public static final int FORMAT = 2;
-
-  /** The two entries of an upgrade. To repeat either changes nothing. */
+  /** The entries of an upgrade. To repeat one changes nothing. Logs hold these names. */
   private enum Change {
-    PASS,
-    FINISH
+    PASS(Format.OF_0_7),
+    PASS_0_8(Format.OF_0_8),
+    FINISH(Format.OF_0_6);
+
+    /** The least format that the state has afterwards. */
+    final Format leadsTo;
+
+    Change(Format leadsTo) {
+      this.leadsTo = leadsTo;
+    }
   }
 
   /**
-   * @param passedAt the gate's index, or 0 if this log has had none
+   * @param gates the index of the gate to each format that this log did not begin in
+   * @param finishedIn the format in which an upgrade last ran to its end
    */
-  private record Standing(int format, long passedAt, boolean finished) {}
+  private record Standing(Format format, Map<Format, Long> gates, @Nullable Format finishedIn) {}
 
-  private volatile Standing standing = new Standing(FORMAT, 0, false);
+  /** How a snapshot begins, so that release 0.7 can tell one that it cannot read. */
+  private record Saved(int format, long passedAt, boolean finished) {}
+
+  private volatile Standing standing = new Standing(Format.NEWEST, Map.of(), null);
 
   public static CompletableFuture<Outcome> pass(Proposer log) {
-    return log.propose(KIND, Json.write(Change.PASS));
+    return log.propose(KIND, Json.write(Change.PASS_0_8));
   }
 
   /** Says that all which earlier releases kept outside the log has been carried into it. */
@@ -48,63 +59,79 @@ public final class FormatGate implements ControlPart {
             + " must wait for the end of the upgrade. Once every node runs the new release, run 'lumen upgrade finish'");
   }
 
-  public boolean isPassed() {
-    return standing.format == FORMAT;
+  public Format format() {
+    return standing.format;
   }
 
-  /** The gate's index. It is 0 before the gate, and in a log that began in the present format. */
-  public long passedAt() {
-    return standing.passedAt;
+  /** The index of the gate to this format. It is 0 before that, and in a log that began past it. */
+  public long passedAt(Format format) {
+    return standing.gates.getOrDefault(format, 0L);
   }
 
-  /** Whether {@code lumen upgrade finish} has ever run to its end. */
+  /** Whether {@code lumen upgrade finish} has run to its end in the newest format. */
   public boolean isFinished() {
-    return standing.finished;
+    return standing.finishedIn == Format.NEWEST;
   }
 
-  /** Whether this log began in format 1, and {@code lumen upgrade finish} has yet to succeed. */
-  public boolean isMidUpgrade() {
+  /**
+   * Whether this log began before that format, and no upgrade to it or beyond has been finished.
+   */
+  public boolean isMidUpgradeTo(Format format) {
     Standing now = standing;
-    return !now.finished && (now.format < FORMAT || now.passedAt > 0);
+    return (now.finishedIn == null || !now.finishedIn.includes(format))
+        && (!now.format.includes(format) || now.gates.containsKey(format));
   }
 
   public Optional<String> reminder() {
     return Optional.of("the upgrade is not finished; see 'lumen upgrade finish'")
-        .filter(_ -> isMidUpgrade());
+        .filter(_ -> isMidUpgradeTo(Format.NEWEST));
   }
 
-  void beginBeforeGate() {
-    standing = new Standing(1, 0, false);
+  void beginIn(Format format) {
+    standing = new Standing(format, Map.of(), null);
   }
 
-  /** Whether this change, which has not been applied yet, is the gate. */
-  boolean opensWith(byte[] change) {
-    return !isPassed() && Json.read(change, Change.class) == Change.PASS;
+  /** The least format that the state has after this change. */
+  static Format formatAfter(byte[] change) {
+    return Json.read(change, Change.class).leadsTo;
   }
 
   @Override
-  public void convert(long index) {
-    standing = new Standing(FORMAT, index, false);
+  public void convert(Format to, long index) {
+    Map<Format, Long> gates = new EnumMap<>(Map.of(to, index));
+    gates.putAll(standing.gates);
+    standing = new Standing(to, gates, standing.finishedIn);
   }
 
   @Override
   public byte[] apply(long index, byte[] change) {
     if (Json.read(change, Change.class) == Change.FINISH) {
-      standing = new Standing(standing.format, standing.passedAt, true);
+      standing = new Standing(standing.format, standing.gates, standing.format);
     }
     return new byte[0];
   }
 
   @Override
   public void save(DataOutput out) throws IOException {
-    Json.save(standing, out);
+    Json.save(
+        new Saved(format().number(), passedAt(Format.OF_0_7), standing.finishedIn != null), out);
+    if (format().includes(Format.OF_0_8)) {
+      out.writeLong(passedAt(Format.OF_0_8));
+      out.writeBoolean(standing.finishedIn == Format.OF_0_8);
+    }
   }
 
   @Override
   public void load(DataInput in) throws IOException {
-    standing = Json.load(in, Standing.class);
-    if (standing.format > FORMAT) {
-      throw new BadInputException("the control state is from a later release");
+    Saved saved = Json.load(in, Saved.class);
+    Format format = Format.numbered(saved.format);
+    Map<Format, Long> gates = new EnumMap<>(Map.of(Format.OF_0_7, saved.passedAt));
+    Format finishedIn = saved.finished ? Format.OF_0_7 : null;
+    if (format.includes(Format.OF_0_8)) {
+      gates.put(Format.OF_0_8, in.readLong());
+      finishedIn = in.readBoolean() ? Format.OF_0_8 : finishedIn;
     }
+    gates.values().removeIf(index -> index == 0);
+    standing = new Standing(format, gates, finishedIn);
   }
 }

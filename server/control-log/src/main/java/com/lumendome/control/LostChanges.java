@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
 /** The lost changes that {@link DenialHolder.Ask wait for the operator's word}. */
 public final class LostChanges implements ControlPart, DenialHolder {
   public static final PartKind<LostChanges> KIND =
-      PartKind.pastGate("lost", _ -> new LostChanges());
+      PartKind.since(Format.OF_0_7, "lost", _ -> new LostChanges());
 
   private record Change(String text, boolean dismissed) {
     Change {

@@ -18,7 +18,7 @@ public final class PartSet {
   /** The gate's own part is first, so that the others know the format when they are loaded. */
   private final Map<String, Held> byName = new LinkedHashMap<>();
 
-  /** They begin empty, and past the gate. */
+  /** They begin empty, in the newest format. */
   public PartSet(List<PartKind<?>> kinds, ControlView state) {
     Stream.concat(Stream.of(FormatGate.KIND), kinds.stream())
         .forEach(kind -> byName.put(kind.name(), new Held(kind, kind.empty().apply(state))));
@@ -33,9 +33,9 @@ public final class PartSet {
     return byName.values().stream().map(Held::part);
   }
 
-  /** For empty parts, in a log that release 0.6.1 or an earlier one began. */
-  public void beginBeforeGate() {
-    gate().beginBeforeGate();
+  /** For empty parts, in a log that began in this format. */
+  public void beginIn(Format format) {
+    gate().beginIn(format);
   }
 
   /** As {@link ControlPart#apply}. */
@@ -44,14 +44,22 @@ public final class PartSet {
     if (held == null) {
       throw new BadInputException("the control state has no such part");
     }
-    if (held.part == gate() && gate().opensWith(change)) {
-      all().skip(1).forEach(part -> part.convert(index));
-      gate().convert(index);
+    if (held.part == gate()) {
+      convertUpTo(FormatGate.formatAfter(change), index);
     }
     if (!exists(held)) {
       throw new BadInputException(String.valueOf(FormatGate.closedTo("this").getMessage()));
     }
     return held.part.apply(index, change);
+  }
+
+  private void convertUpTo(Format last, long index) {
+    for (Format to : Format.values()) {
+      if (last.includes(to) && !gate().format().includes(to)) {
+        all().skip(1).forEach(part -> part.convert(to, index));
+        gate().convert(to, index);
+      }
+    }
   }
 
   /** Saves the format, and the parts whose names are {@code wanted}. */
@@ -65,7 +73,7 @@ public final class PartSet {
   }
 
   public void load(DataInputStream in) throws IOException {
-    beginBeforeGate();
+    beginIn(Format.OF_0_6);
     while (in.available() > 0) {
       String name = in.readUTF();
       Held held = byName.get(name);
@@ -77,7 +85,7 @@ public final class PartSet {
   }
 
   private boolean exists(Held held) {
-    return gate().isPassed() || !held.kind.needsGate();
+    return gate().format().includes(held.kind.since());
   }
 
   private FormatGate gate() {

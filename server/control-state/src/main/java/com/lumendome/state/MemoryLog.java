@@ -3,6 +3,7 @@ package com.lumendome.state;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlPart;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
@@ -34,9 +35,9 @@ public final class MemoryLog implements ControlLog {
     this.clusterId = clusterId;
   }
 
-  /** Makes this empty log one that release 0.6.1 began. {@code FormatGate.pass} converts it. */
-  public MemoryLog beforeGate() {
-    parts.beginBeforeGate();
+  /** Makes this empty log one that began in this format. {@code FormatGate.pass} converts it. */
+  public MemoryLog beginIn(Format format) {
+    parts.beginIn(format);
     return this;
   }
 

@@ -59,7 +59,7 @@ import tools.jackson.databind.node.ObjectNode;
  * </pre>
  */
 public final class Node implements AutoCloseable {
-  public static final String VERSION = "0.7.0";
+  public static final String VERSION = "0.8.0";
 
   /** How often it looks at the cluster file and the keys. */
   public static final Duration REFRESH_PERIOD = Duration.ofSeconds(1);

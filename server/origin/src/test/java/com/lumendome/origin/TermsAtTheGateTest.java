@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.origin.sales.TicketOffice;
 import com.lumendome.state.MemoryLog;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 class TermsAtTheGateTest {
   @Test
   void aRangeIsSoldOnlyOnceEverySiteKnowsRanges(@TempDir Path folder) throws IOException {
-    try (OriginRig rig = new OriginRig(folder, new MemoryLog().beforeGate())) {
+    try (OriginRig rig = new OriginRig(folder, new MemoryLog().beginIn(Format.OF_0_6))) {
       rig.catalogue.commit(
           new CatalogueChange.Publish(OriginRig.store(rig.shows, "encore", 1), false));
       rig.start("origin1");

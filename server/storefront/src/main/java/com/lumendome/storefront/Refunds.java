@@ -1,6 +1,7 @@
 package com.lumendome.storefront;
 
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.host.Causes;
 import com.lumendome.media.BadInputException;
@@ -58,7 +59,7 @@ final class Refunds {
   private long commit(Refund refund) throws InterruptedException {
     inquiry.catchUp();
     try {
-      inquiry.log().requirePastGate("a refund");
+      inquiry.log().require(Format.OF_0_7, "a refund");
       List<String> keys = RevocationKey.allOf(refund.order, refund.viewer, refund.show, this::ids);
       return new AccessChange.Revocation(keys).proposeTo(inquiry.log()).join().orThrow().index();
     } catch (LogUnavailableException e) {

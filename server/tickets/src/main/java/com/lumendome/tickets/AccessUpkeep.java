@@ -2,6 +2,7 @@ package com.lumendome.tickets;
 
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.keys.TicketKeys;
@@ -86,7 +87,7 @@ public final class AccessUpkeep implements AutoCloseable {
   /** For an origin: tells the {@code KeyLedger} which keys could have signed, once a generation. */
   public static List<AccessChange> keepKeys(
       ControlView log, String origin, List<String> keyIds, String signsWith, Instant now) {
-    return keysAreKept(log, origin) || !log.isPastGate()
+    return keysAreKept(log, origin) || !log.has(Format.OF_0_7)
         ? List.of()
         : List.of(
             new AccessChange.SalesMayBeLost(

@@ -1,6 +1,7 @@
 package com.lumendome.tickets;
 
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.Digest;
 import com.lumendome.state.access.AccessState;
@@ -35,7 +36,7 @@ public final class Precedence {
     // After the revocations, of which the floor takes the place.
     long floor = state.horizon().floor();
     Ticket named = ticket.following(new Ticket.Follows(ids, state.epochOf(floor), floor));
-    if (log.isPastGate()) {
+    if (log.has(Format.OF_0_7)) {
       return named;
     }
     // Until the gate, any site may run release 0.6.1.
@@ -55,7 +56,7 @@ public final class Precedence {
     if (follows != null) {
       return ticket.cluster().equals(log.clusterId()) && follows.ids().contains(state.idAt(index));
     }
-    return log.isBeforeGate(index)
+    return log.isBefore(Format.OF_0_7, index)
         && AccessState.serialAt(index)
             <= OldTickets.precedingSerial(state, ticket, state.serialOf(ticket, log.clusterId()));
   }

@@ -11,6 +11,7 @@ import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,14 +28,16 @@ class OlderProgramTest {
           () ->
               assertThat(
                       client
-                          .post("registrar1", path + "?format=2", read, LogPosition.class)
+                          .post("registrar1", path + "?format=3", read, LogPosition.class)
                           .index())
                   .isGreaterThan(1));
 
-      soon(
-          () ->
-              assertThatThrownBy(() -> client.post("registrar1", path, read, LogPosition.class))
-                  .hasMessageContaining("0.7.0 or later"));
+      for (String older : List.of(path, path + "?format=2")) {
+        soon(
+            () ->
+                assertThatThrownBy(() -> client.post("registrar1", older, read, LogPosition.class))
+                    .hasMessageContaining("release 0.8 or later"));
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.keys.FirstRegistrars;
@@ -149,7 +150,7 @@ public final class KeysCommand {
       for (KeysRetired change :
           List.of(new KeysRetired(keys.dropped(), true), new KeysRetired(keys.retired(), false))) {
         if (!change.ids().isEmpty()) {
-          log.requirePastGate("that");
+          log.require(Format.OF_0_7, "that");
           change.proposeTo(log).join().orThrow();
         }
       }

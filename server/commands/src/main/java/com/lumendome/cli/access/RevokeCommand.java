@@ -5,6 +5,7 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.state.access.AccessChange;
@@ -56,7 +57,7 @@ public final class RevokeCommand implements Callable<Integer> {
     try (ControlClient log = new ControlClient(cluster)) {
       List<String> keys = RevocationKey.allOf(order, viewer, show, new CatalogueClient(log)::ids);
       if (order != null) {
-        log.requirePastGate("the revocation of an order");
+        log.require(Format.OF_0_7, "the revocation of an order");
       }
       Outcome.Committed done = new AccessChange.Revocation(keys).proposeTo(log).join().orThrow();
       AccessClient.Delivery delivery =

@@ -5,6 +5,7 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.host.Causes;
@@ -120,7 +121,7 @@ public final class ShowingCommand {
       }
       if (!unlisted) {
         try (ControlClient log = new ControlClient(origins.cluster())) {
-          log.requirePastGate("a public showing");
+          log.require(Format.OF_0_7, "a public showing");
         }
       }
       // Named here, so that a second origin cannot schedule it a second time.

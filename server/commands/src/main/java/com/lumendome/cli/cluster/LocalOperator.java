@@ -3,6 +3,7 @@ package com.lumendome.cli.cluster;
 import com.lumendome.cli.upgrade.UpgradeRun;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.host.Causes;
@@ -111,7 +112,7 @@ final class LocalOperator implements Runnable {
       FormatGate gate = control.view().part(FormatGate.KIND);
       logAnsweredNs = OptionalLong.of(logAnsweredNs.orElse(System.nanoTime()));
       if (!gate.isFinished()) {
-        Consumer<String> out = gate.isMidUpgrade() ? log : _ -> {};
+        Consumer<String> out = gate.isMidUpgradeTo(Format.NEWEST) ? log : _ -> {};
         new UpgradeRun(cluster, control, nodes, Set.of(), out).finish();
         out.accept("the upgrade is finished");
       }

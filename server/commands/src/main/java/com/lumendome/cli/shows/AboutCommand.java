@@ -5,6 +5,7 @@ import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
@@ -93,7 +94,7 @@ public final class AboutCommand implements Callable<Integer> {
     ClusterFile cluster = clusterFile.readOrLastGood();
     try (ControlClient log = new ControlClient(cluster)) {
       ControlView view = log.view(ShowCatalogue.KIND, ShowNotes.KIND);
-      view.requirePastGate("a show's notes");
+      view.require(Format.OF_0_7, "a show's notes");
       ShowEntry show =
           view.part(ShowCatalogue.KIND)
               .onSale(idOrTitle)

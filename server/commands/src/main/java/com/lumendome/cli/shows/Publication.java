@@ -3,6 +3,7 @@ package com.lumendome.cli.shows;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.client.ControlClient;
@@ -93,7 +94,7 @@ final class Publication implements AutoCloseable {
       logFailure = String.valueOf(e.getMessage());
       return Optional.empty();
     }
-    view.ifPresent(it -> it.requirePastGate("publishing"));
+    view.ifPresent(it -> it.require(Format.OF_0_7, "publishing"));
     return view;
   }
 

@@ -5,6 +5,7 @@ import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.Format;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.origin.OriginClient;
 import com.lumendome.origin.OriginServer;
@@ -67,7 +68,7 @@ public final class UnpublishCommand implements Callable<Integer> {
     try (OperatorClient quick = new OperatorClient(cluster, LOOKUP_TIMEOUT);
         OperatorClient patient = new OperatorClient(cluster, REMOVAL_TIMEOUT);
         ControlClient log = new ControlClient(cluster)) {
-      log.requirePastGate("unpublishing");
+      log.require(Format.OF_0_7, "unpublishing");
       CompletableFuture<OriginClient.Sightings> looking =
           CompletableFuture.supplyAsync(
               () -> new OriginClient(cluster, quick).look(show), Thread::startVirtualThread);

@@ -8,6 +8,7 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteMachines;
 import com.lumendome.config.SiteSpec;
+import com.lumendome.control.Format;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bitrates;
@@ -125,7 +126,7 @@ public final class WarmCommand implements Callable<Integer> {
           targets.toCancel(show).forEach(id -> cancel(log, id));
           return ExitStatus.OK;
         }
-        log.requirePastGate("warming");
+        log.require(Format.OF_0_7, "warming");
         Instant now = RegistrarsTime.now(cluster);
         if (by != null && (by.toInstant().isBefore(now) || (at != null && by.isBefore(at)))) {
           throw new BadInputException("--by: " + by + " is past, or before --at");

@@ -1,6 +1,7 @@
 package com.lumendome.cli.upgrade;
 
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.state.map.MapClient;
 import com.lumendome.state.map.MapState;
@@ -19,7 +20,7 @@ final class MapHandOver implements UpgradeStep {
   @Override
   public void check(UpgradeRun upgrade) throws IOException {
     ControlView state = upgrade.log().view(MapState.KIND);
-    if (state.isPastGate()) {
+    if (state.has(Format.OF_0_7)) {
       return;
     }
     if (!MapState.in(state).firstFor().isEmpty()) {

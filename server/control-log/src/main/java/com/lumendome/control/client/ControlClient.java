@@ -3,6 +3,7 @@ package com.lumendome.control.client;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
@@ -93,15 +94,15 @@ public final class ControlClient implements Proposer, AutoCloseable {
     }
   }
 
-  /** As {@link ControlView#requirePastGate}, for a command that has changed nothing yet. */
-  public void requirePastGate(String what) {
+  /** As {@link ControlView#require}, for a command that has changed nothing yet. */
+  public void require(Format format, String what) {
     ControlView state;
     try {
       state = view();
     } catch (LogUnavailableException e) {
       throw new Outcome.NotCommitted(Causes.describe(e)).failure();
     }
-    state.requirePastGate(what);
+    state.require(format, what);
   }
 
   /**

@@ -3,7 +3,7 @@ package com.lumendome.control.client;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
-import com.lumendome.control.FormatGate;
+import com.lumendome.control.Format;
 import com.lumendome.control.wire.LogCall;
 import com.lumendome.control.wire.LogHost;
 import com.lumendome.control.wire.LogStanding;
@@ -60,7 +60,11 @@ public abstract class ThreadHost implements LogHost, AutoCloseable {
   public <Q, A> CompletableFuture<A> ask(
       String node, LogCall<Q, A> call, Q question, int timeoutMs) {
     return onThread(
-        post(node, call.path() + "?format=" + FormatGate.FORMAT, Json.write(question), timeoutMs),
+        post(
+            node,
+            call.path() + "?format=" + Format.NEWEST.number(),
+            Json.write(question),
+            timeoutMs),
         bytes -> Json.read(bytes, call.answer()));
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
@@ -142,8 +143,8 @@ public final class ControlState implements ControlView {
     Applied applied = new Applied(0, false, new byte[0]);
     if (change.beginsTerm()) {
       members = List.of(new String(change.bytes(), UTF_8).split(","));
-      if (at.cluster().isEmpty() && change.after() < FormatGate.FORMAT) {
-        parts.beginBeforeGate();
+      if (at.cluster().isEmpty()) {
+        parts.beginIn(Format.numbered(change.after()));
       }
     } else if (recent.containsKey(change.id())) {
       applied = recent.get(change.id());
@@ -190,8 +191,9 @@ public final class ControlState implements ControlView {
    */
   public boolean isDueToBeSaved(LogHistory history) {
     LogPosition saved = history.snapshot().at();
+    FormatGate gate = part(FormatGate.KIND);
     return history.isDueForCompaction(at.index())
-        || saved.index() < part(FormatGate.KIND).passedAt()
+        || saved.index() < gate.passedAt(gate.format())
         || (saved.equals(overweight) && at.index() > saved.index());
   }
 

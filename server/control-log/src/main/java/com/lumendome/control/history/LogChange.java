@@ -2,7 +2,7 @@ package com.lumendome.control.history;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.control.FormatGate;
+import com.lumendome.control.Format;
 import com.lumendome.host.Json;
 import java.util.List;
 
@@ -20,7 +20,7 @@ public record LogChange(long id, long after, String part, byte[] bytes) {
   }
 
   public static LogChange newTerm(long id, List<String> members) {
-    return new LogChange(id, FormatGate.FORMAT, "", String.join(",", members).getBytes(UTF_8));
+    return new LogChange(id, Format.NEWEST.number(), "", String.join(",", members).getBytes(UTF_8));
   }
 
   public boolean beginsTerm() {

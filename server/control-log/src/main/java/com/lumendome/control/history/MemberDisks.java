@@ -3,6 +3,7 @@ package com.lumendome.control.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.control.ControlPart;
+import com.lumendome.control.Format;
 import com.lumendome.control.PartKind;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,7 +18,7 @@ import java.util.TreeMap;
  */
 public final class MemberDisks implements ControlPart {
   public static final PartKind<MemberDisks> KIND =
-      PartKind.pastGate("disks", _ -> new MemberDisks());
+      PartKind.since(Format.OF_0_7, "disks", _ -> new MemberDisks());
 
   private final Map<String, Long> joinedAt = new TreeMap<>();
 

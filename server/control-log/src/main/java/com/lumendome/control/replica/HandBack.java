@@ -3,6 +3,7 @@ package com.lumendome.control.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.DenialHolder;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.LostChanges;
@@ -70,7 +71,7 @@ record HandBack(String self, List<PartKind<?>> kinds, LogCaller caller, LogFeed 
       throw new NotWelcome(LogReplica.PARTED);
     }
     List<Owed> owed = owed(kinds, parted, log);
-    if (!owed.isEmpty() && !log.isPastGate()) {
+    if (!owed.isEmpty() && !log.has(Format.OF_0_7)) {
       throw new NotWelcome(
           String.valueOf(FormatGate.closedTo("the changes that only it has").getMessage()));
     }

@@ -2,6 +2,7 @@ package com.lumendome.control.replica;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.history.Ancestry;
@@ -255,7 +256,7 @@ final class LogRebuild {
               parted.forEach(
                   (node, copy) -> {
                     // Before the gate, a follower keeps its copy and hands it back afterwards.
-                    if ((log.isPastGate() || host.members().contains(node))
+                    if ((log.has(Format.OF_0_7) || host.members().contains(node))
                         && merged.add(copy.at())) {
                       merge(node, copy, log);
                     }

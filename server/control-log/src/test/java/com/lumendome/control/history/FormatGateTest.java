@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
@@ -22,7 +23,7 @@ import org.junit.jupiter.api.Test;
 class FormatGateTest {
   /** Notes what it sees of the rest of the state whenever it is called. */
   private static final class Onlooker implements ControlPart {
-    static final PartKind<Onlooker> KIND = PartKind.pastGate("onlooker", Onlooker::new);
+    static final PartKind<Onlooker> KIND = PartKind.since(Format.OF_0_7, "onlooker", Onlooker::new);
 
     final List<String> seen = new ArrayList<>();
     private final ControlView state;
@@ -38,8 +39,8 @@ class FormatGateTest {
     }
 
     @Override
-    public void convert(long index) {
-      seen.add("converted at " + index);
+    public void convert(Format to, long index) {
+      seen.add("converted to " + to.release() + " at " + index);
     }
 
     @Override
@@ -50,7 +51,7 @@ class FormatGateTest {
     @Override
     public void load(DataInput in) throws IOException {
       in.readByte();
-      seen.add("loaded past the gate: " + state.isPastGate());
+      seen.add("loaded past the gate: " + state.has(Format.OF_0_7));
     }
   }
 
@@ -69,7 +70,7 @@ class FormatGateTest {
         commit(new LogChange(state.index(), state.index(), part.name(), change)));
   }
 
-  private void beginAsTheLastRelease() {
+  private void beginAsRelease06() {
     commit(new LogChange(-1, 0, "", "r1,r2,r3".getBytes(UTF_8)));
   }
 
@@ -78,28 +79,28 @@ class FormatGateTest {
     commit(LogChange.newTerm(-1, List.of("r1")));
     FormatGate.pass(this::propose).join().orThrow();
 
-    assertThat(state.isPastGate()).isTrue();
-    assertThat(state.part(FormatGate.KIND).isMidUpgrade()).isFalse();
+    assertThat(state.has(Format.OF_0_7)).isTrue();
+    assertThat(state.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isFalse();
     assertThat(state.part(Onlooker.KIND).seen).isEmpty();
   }
 
   @Test
   void anOldLogStaysReadableByTheLastReleaseUnderANewLeader() {
-    beginAsTheLastRelease();
+    beginAsRelease06();
     commit(LogChange.newTerm(-2, List.of("r1")));
 
     assertThat(propose(Onlooker.KIND, new byte[0]).join()).isInstanceOf(Outcome.Refused.class);
     assertThat(FormatGate.finish(this::propose).join()).isInstanceOf(Outcome.Refused.class);
-    assertThatThrownBy(() -> state.requirePastGate("publishing"))
+    assertThatThrownBy(() -> state.require(Format.OF_0_7, "publishing"))
         .hasMessageContainingAll("publishing", "lumen upgrade finish");
     assertThat(new String(state.snapshot().bytes(), ISO_8859_1))
         .doesNotContain("format", "onlooker");
-    assertThat(new ControlState(kinds, state.snapshot()).isPastGate()).isFalse();
+    assertThat(new ControlState(kinds, state.snapshot()).has(Format.OF_0_7)).isFalse();
   }
 
   @Test
   void theGateConvertsEachPartOnceAndIsSavedAtOnce() {
-    beginAsTheLastRelease();
+    beginAsRelease06();
     propose(Tally.KIND, Tally.change(7, Long.BYTES)).join().orThrow();
     history.compact(state.snapshot());
     assertThat(state.isDueToBeSaved(history)).isFalse();
@@ -109,20 +110,57 @@ class FormatGateTest {
     propose(Onlooker.KIND, new byte[0]).join().orThrow();
 
     assertThat(state.part(Onlooker.KIND).seen)
-        .containsExactly("converted at 3", "applied beside [7]");
+        .containsExactly("converted to 0.7 at 3", "converted to 0.8 at 3", "applied beside [7]");
     assertThat(state.isDueToBeSaved(history)).isTrue();
     assertThat(new ControlState(kinds, state.snapshot()).part(Onlooker.KIND).seen)
         .containsExactly("loaded past the gate: true");
   }
 
+  /** Each entry is given as release 0.7 wrote it. */
+  @Test
+  void theLastReleasesOwnUpgradeLeadsOnlyToItsFormat() {
+    beginAsRelease06();
+    propose(FormatGate.KIND, "\"PASS\"".getBytes(UTF_8)).join().orThrow();
+    propose(FormatGate.KIND, "\"FINISH\"".getBytes(UTF_8)).join().orThrow();
+    commit(LogChange.newTerm(-2, List.of("r1")));
+
+    assertThat(state.has(Format.OF_0_8)).isFalse();
+    assertThat(new String(state.excerpt(List.of()).bytes(), ISO_8859_1))
+        .endsWith("{\"format\":2,\"passed_at\":2,\"finished\":true}");
+
+    FormatGate.pass(this::propose).join().orThrow();
+    ControlState loaded = new ControlState(kinds, state.snapshot());
+
+    assertThat(loaded.isBefore(Format.OF_0_7, 2)).isFalse();
+    assertThat(loaded.isBefore(Format.OF_0_8, 4)).isTrue();
+    assertThat(loaded.isBefore(Format.OF_0_8, 5)).isFalse();
+    assertThat(loaded.part(FormatGate.KIND).isMidUpgradeTo(Format.OF_0_7)).isFalse();
+    assertThat(loaded.part(FormatGate.KIND).isMidUpgradeTo(Format.OF_0_8)).isTrue();
+  }
+
+  @Test
+  void aLogThatTheLastReleaseBeganIsConvertedByOneStepAndSavedAtOnce() {
+    commit(new LogChange(-1, 2, "", "r1,r2,r3".getBytes(UTF_8)));
+    history.compact(state.snapshot());
+    assertThat(state.part(FormatGate.KIND).reminder()).isPresent();
+
+    FormatGate.pass(this::propose).join().orThrow();
+    FormatGate.finish(this::propose).join().orThrow();
+
+    assertThat(state.part(Onlooker.KIND).seen).containsExactly("converted to 0.8 at 2");
+    assertThat(state.isDueToBeSaved(history)).isTrue();
+    assertThat(new ControlState(kinds, state.snapshot()).part(FormatGate.KIND).reminder())
+        .isEmpty();
+  }
+
   @Test
   void anUpgradeIsUnfinishedUntilItsLastEntry() {
-    beginAsTheLastRelease();
+    beginAsRelease06();
     FormatGate.pass(this::propose).join().orThrow();
     ControlState cutShort = new ControlState(List.of(), state.excerpt(List.of()));
     FormatGate.finish(this::propose).join().orThrow();
 
-    assertThat(cutShort.part(FormatGate.KIND).isMidUpgrade()).isTrue();
-    assertThat(state.part(FormatGate.KIND).isMidUpgrade()).isFalse();
+    assertThat(cutShort.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isTrue();
+    assertThat(state.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isFalse();
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.history.Ancestry;
@@ -113,19 +114,19 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     switch (Json.read(change, AccessChange.class)) {
       case Revocation(List<String> revoked) -> revoke(revoked, index);
       case LostRevocations(List<LostRevocation> lost) -> {
-        state.requirePastGate("a lost revocation");
+        state.require(Format.OF_0_7, "a lost revocation");
         lost.forEach(each -> takeBack(each, index));
       }
       case KeysRetired(List<String> ids, boolean dropped) -> {
-        state.requirePastGate("the retirement of a key");
+        state.require(Format.OF_0_7, "the retirement of a key");
         ids.forEach(id -> keys.retire(id, dropped));
       }
       case OlderKeysInForce(Set<String> ids) -> {
-        state.requirePastGate("the list of older keys");
+        state.require(Format.OF_0_7, "the list of older keys");
         keys.keepOnlyOlder(ids);
       }
       case SalesMayBeLost word -> {
-        state.requirePastGate("the record of keys");
+        state.require(Format.OF_0_7, "the record of keys");
         keys.account(word);
       }
       case Sales(Map<String, KeyUse> sold, long hours) ->
@@ -148,7 +149,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
       horizon = horizon.covering(TicketHorizon.MOST_HOURS, 0);
     }
     latestIndex = index;
-    return new byte[state.isPastGate() ? 1 : 0];
+    return new byte[state.has(Format.OF_0_7) ? 1 : 0];
   }
 
   private void revoke(List<String> revoked, long index) {
@@ -159,7 +160,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
               .formatted(MAX_REVOCATIONS));
     }
     for (String key : revoked.stream().distinct().toList()) {
-      if (state.isPastGate()) {
+      if (state.has(Format.OF_0_7)) {
         add(keyOf(key), index, List.of(idAt(index)));
       } else {
         addOld(keyOf(key), serialAt(index));
@@ -290,7 +291,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
    * restore has lost, since an epoch is random.
    */
   public long idAt(long index) {
-    return state.isBeforeGate(index) ? index : index + ancestry.nameOf(index).epoch();
+    return state.isBefore(Format.OF_0_7, index) ? index : index + ancestry.nameOf(index).epoch();
   }
 
   public KeyLedger keys() {
@@ -372,10 +373,10 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
                 mergedRegistrars,
                 oldRunStartsMs,
                 ancestry.spans(),
-                state.isPastGate() ? keys.saved() : null));
+                state.has(Format.OF_0_7) ? keys.saved() : null));
     out.writeInt(head.length);
     out.write(head);
-    revocations.writeTo(out, state.isPastGate());
+    revocations.writeTo(out, state.has(Format.OF_0_7));
   }
 
   @Override
@@ -396,6 +397,6 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     } else {
       keys.load(head.keys);
     }
-    revocations.readFrom(in, state.isPastGate());
+    revocations.readFrom(in, state.has(Format.OF_0_7));
   }
 }

@@ -3,6 +3,7 @@ package com.lumendome.state.catalogue;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
+import com.lumendome.control.Format;
 import com.lumendome.control.PartKind;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
@@ -61,7 +62,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   public byte[] apply(long index, byte[] bytes) {
     CatalogueChange change = Json.read(bytes, CatalogueChange.class);
     if (change instanceof Sell || change instanceof Requested || change instanceof LostUnpublish) {
-      state.requirePastGate("publishing");
+      state.require(Format.OF_0_7, "publishing");
     }
     return Json.write(apply(change));
   }
@@ -383,7 +384,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   private List<ShowEntry> unpublish(Unpublish unpublish) {
     List<Remnant> all = new ArrayList<>(unpublish.remnants());
     named(unpublish.show()).forEach(e -> all.add(new Remnant(e.id(), e.title(), List.of())));
-    if (state.isPastGate()) {
+    if (state.has(Format.OF_0_7)) {
       StrandedShowings.refuse(
           state,
           unpublish.show(),

@@ -2,6 +2,7 @@ package com.lumendome.state.catalogue;
 
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
@@ -21,7 +22,8 @@ import java.util.concurrent.ConcurrentHashMap;
  * so the two may come in either order, and publishing again undoes no edit. Any thread may read it.
  */
 public final class ShowNotes implements ControlPart {
-  public static final PartKind<ShowNotes> KIND = PartKind.pastGate("notes", ShowNotes::new);
+  public static final PartKind<ShowNotes> KIND =
+      PartKind.since(Format.OF_0_7, "notes", ShowNotes::new);
 
   record Change(String show, About about, boolean fromFilm) {}
 

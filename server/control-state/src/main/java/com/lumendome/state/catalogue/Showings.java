@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
@@ -166,7 +167,7 @@ public final class Showings implements ControlPart, DenialHolder {
 
   /** To repeat a request changes nothing, through whichever origin it comes. */
   private void admit(Showing showing, long index, long nowMs) {
-    if (state.isPastGate()
+    if (state.has(Format.OF_0_7)
         && !showing.unlisted()
         && state.part(ShowCatalogue.KIND).listing(showing.show()).unpublished()) {
       throw new BadInputException(

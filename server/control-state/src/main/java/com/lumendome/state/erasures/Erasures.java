@@ -5,6 +5,7 @@ import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
 import com.lumendome.control.DenialHolder.Lost;
 import com.lumendome.control.DenialHolder.Repeat;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.PartKind;
 import com.lumendome.host.Causes;
@@ -33,7 +34,8 @@ import java.util.function.UnaryOperator;
  * sites carry out what their copies of this say.
  */
 public final class Erasures implements ControlPart, DenialHolder {
-  public static final PartKind<Erasures> KIND = PartKind.pastGate("erasures", Erasures::new);
+  public static final PartKind<Erasures> KIND =
+      PartKind.since(Format.OF_0_7, "erasures", Erasures::new);
 
   /** Above the generations that earlier releases drew, so it erases any disk of theirs. */
   public static final int FIRST_GENERATION = 6_000_000;
@@ -88,7 +90,8 @@ public final class Erasures implements ControlPart, DenialHolder {
 
   public ErasureSummary summary() {
     Standing now = standing;
-    boolean awaitsImport = !now.inForce && state.part(FormatGate.KIND).isMidUpgrade();
+    boolean awaitsImport =
+        !now.inForce && state.part(FormatGate.KIND).isMidUpgradeTo(Format.OF_0_7);
     return new ErasureSummary(
         state.clusterId(), now.inForce, awaitsImport, now.lineages, now.shows);
   }

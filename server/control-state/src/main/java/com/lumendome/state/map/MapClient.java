@@ -5,6 +5,7 @@ import com.lumendome.config.KeptMap;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.transport.client.NodePoll;
@@ -42,7 +43,7 @@ public final class MapClient {
 
   /** The log's maps, past the gate. It waits for the first, which a registrar founds at once. */
   public static MapState.Editions committed(ControlClient log) throws IOException {
-    log.requirePastGate("work on the map");
+    log.require(Format.OF_0_7, "work on the map");
     for (int look = 0; look < FOUNDING_LOOKS; look++) {
       ControlView state = log.view(MapState.KIND);
       if (MapState.in(state).latest().isWhole()) {

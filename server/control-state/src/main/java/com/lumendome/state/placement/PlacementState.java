@@ -3,6 +3,7 @@ package com.lumendome.state.placement;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
@@ -141,12 +142,12 @@ public final class PlacementState implements ControlPart {
     if (change.watched != null) {
       contents = withWatched(change.watched, change.nowMs);
     } else if (change.warm != null) {
-      state.requirePastGate("warming");
+      state.require(Format.OF_0_7, "warming");
       contents =
           new Contents(
               List.of(), withinLimit(with(index, change.warm)), before.watched, before.fadedAtMs);
     } else if (change.order != null) {
-      if (state.isPastGate()) {
+      if (state.has(Format.OF_0_7)) {
         throw new BadInputException("give this order again, with the new release's 'lumen warm'");
       }
       contents =
@@ -163,7 +164,10 @@ public final class PlacementState implements ControlPart {
 
   /** The orders get a new index, so sites check their shows once more. */
   @Override
-  public void convert(long index) {
+  public void convert(Format to, long index) {
+    if (to != Format.OF_0_7) {
+      return;
+    }
     Contents before = contents;
     contents =
         new Contents(

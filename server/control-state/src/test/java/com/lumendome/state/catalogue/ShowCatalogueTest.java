@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.control.DenialHolder;
+import com.lumendome.control.Format;
 import com.lumendome.control.Proposer;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
@@ -234,7 +235,7 @@ class ShowCatalogueTest {
 
   @Test
   void theLastReleasesChangesDoWhatTheyDidAndNewOnesWaitForTheGate() {
-    catalogue = new ShowCatalogue(new MemoryLog().beforeGate());
+    catalogue = new ShowCatalogue(new MemoryLog().beginIn(Format.OF_0_6));
     FilmCoding av1 = new FilmCoding("recut", VideoCodec.AV1);
     apply(
         new CatalogueChange.Publish(

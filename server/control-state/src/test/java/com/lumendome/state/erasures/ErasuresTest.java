@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.control.DenialHolder.Ask;
 import com.lumendome.control.DenialHolder.Lost;
 import com.lumendome.control.DenialHolder.Repeat;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;
@@ -103,7 +104,7 @@ class ErasuresTest {
 
   @Test
   void duringAnUpgradeNothingIsDeletedUntilTheStoresAreTakenOverWhichHappensOnce() {
-    FormatGate.pass(log.beforeGate()).join().orThrow();
+    FormatGate.pass(log.beginIn(Format.OF_0_6)).join().orThrow();
     assertThat(ANN.proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
     assertThat(new EraseShow(ID, 1, "e").proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
     commit(

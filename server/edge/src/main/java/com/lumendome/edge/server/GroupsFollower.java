@@ -1,6 +1,7 @@
 package com.lumendome.edge.server;
 
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.seats.Voucher;
 import com.lumendome.state.map.MapState;
 import java.util.List;
@@ -34,7 +35,7 @@ final class GroupsFollower {
     if (!log.caughtUp()) {
       return;
     }
-    Basis latest = new Basis(MapState.in(log), log.isPastGate());
+    Basis latest = new Basis(MapState.in(log), log.has(Format.OF_0_7));
     if (latest.equals(basis)) {
       return;
     }

@@ -3,6 +3,7 @@ package com.lumendome.edge.server;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.edge.server.upgrade.KeepersFloor;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.media.BadInputException;
@@ -54,7 +55,7 @@ final class ShareFollower {
     if (!log.caughtUp()) {
       return;
     }
-    Basis latest = new Basis(running.get(), MapState.in(log), log.isPastGate());
+    Basis latest = new Basis(running.get(), MapState.in(log), log.has(Format.OF_0_7));
     if (latest.equals(basis)) {
       return;
     }

@@ -8,6 +8,7 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.SiteMachines;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.replica.LogWorld;
 import com.lumendome.control.replica.SimulatedDisk;
@@ -103,7 +104,7 @@ class ShareFollowerTest {
   @CsvSource({"2, 36", "4, 12"})
   void besideTheLastReleaseItHasOnlyTheFloorThatItsKeeperSetsAside(int machines, double floor)
       throws IOException {
-    MemoryLog log = new MemoryLog().beforeGate();
+    MemoryLog log = new MemoryLog().beginIn(Format.OF_0_6);
     Machine upgraded = new Machine("m1", site(machines, 800, 100), log);
     await().until(() -> upgraded.rate() > 0);
     assertThat((float) upgraded.rate()).isEqualTo((float) floor);

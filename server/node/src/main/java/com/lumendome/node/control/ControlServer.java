@@ -4,6 +4,7 @@ import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.LostChanges;
@@ -169,12 +170,21 @@ public final class ControlServer extends ThreadHost {
   /** An older program would skip the entries that it cannot read, and act on what is left. */
   private void refuseOlderFormat(Request request) {
     ControlView state = copy;
-    if (state != null
-        && !state.clusterId().isEmpty()
-        && state.isPastGate()
-        && request.query("format").isEmpty()) {
+    if (state == null || state.clusterId().isEmpty()) {
+      return;
+    }
+    Format format = state.part(FormatGate.KIND).format();
+    int spoken =
+        request
+            .query("format")
+            .filter(it -> it.matches("[0-9]{1,9}"))
+            .map(Integer::parseInt)
+            .orElse(Format.OF_0_6.number());
+    if (spoken < format.number()) {
       throw new HttpError(
-          409, "the cluster has been upgraded, and this program must be release 0.7.0 or later");
+          409,
+          "the cluster has been upgraded, and this program must be release %s or later"
+              .formatted(format.release()));
     }
   }
 

@@ -4,6 +4,7 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.MapInFile;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.host.Background;
 import com.lumendome.node.Node;
 import com.lumendome.state.map.MapState;
@@ -39,7 +40,9 @@ public final class MapFounder {
 
   private void look() {
     MapEdition latest = MapState.in(log).latest();
-    if (!log.caughtUp() || !log.isPastGate() || (latest.index() > 0 && latest.equals(seenWhole))) {
+    if (!log.caughtUp()
+        || !log.has(Format.OF_0_7)
+        || (latest.index() > 0 && latest.equals(seenWhole))) {
       return;
     }
     if (latest.isWhole()) {

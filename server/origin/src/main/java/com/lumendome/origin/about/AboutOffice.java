@@ -1,6 +1,7 @@
 package com.lumendome.origin.about;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.host.Background;
 import com.lumendome.host.Causes;
@@ -150,7 +151,7 @@ public final class AboutOffice {
   }
 
   private void keepUp() {
-    if (!access.informed() || !access.log().isPastGate()) {
+    if (!access.informed() || !access.log().has(Format.OF_0_7)) {
       return;
     }
     for (ShowEntry show : catalogue().all()) {

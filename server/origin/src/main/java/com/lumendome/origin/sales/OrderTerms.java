@@ -1,6 +1,7 @@
 package com.lumendome.origin.sales;
 
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.keys.Terms;
 import com.lumendome.keys.Ticket;
@@ -72,7 +73,7 @@ record OrderTerms(TicketOffice.Order order, ShowList shows, ControlView log, Add
             range(cameras),
             ends(begins),
             countries());
-    if (!terms.equals(Terms.NONE) && !log.isPastGate()) {
+    if (!terms.equals(Terms.NONE) && !log.has(Format.OF_0_7)) {
       throw new HttpError(
           409,
           String.valueOf(

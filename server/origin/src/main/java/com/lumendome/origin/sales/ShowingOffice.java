@@ -1,6 +1,7 @@
 package com.lumendome.origin.sales;
 
 import com.lumendome.control.ChangeId;
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
@@ -145,7 +146,7 @@ public final class ShowingOffice {
           "a lobby lasts %d to %d s, not %d".formatted(LEAST_LOBBY_S, Showing.MAX_LOBBY_S, lobbyS));
     }
     Showings showings = current();
-    if (!unlisted && !access.log().isPastGate()) {
+    if (!unlisted && !access.log().has(Format.OF_0_7)) {
       throw new HttpError(503, Causes.describe(FormatGate.closedTo("a public showing")));
     }
     Optional<Showing> earlier = Optional.ofNullable(plan.name).flatMap(showings::named);

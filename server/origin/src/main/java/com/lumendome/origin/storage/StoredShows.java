@@ -1,6 +1,7 @@
 package com.lumendome.origin.storage;
 
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.host.Causes;
 import com.lumendome.media.BadInputException;
@@ -220,7 +221,7 @@ public final class StoredShows {
    */
   void commitRequests() {
     // The second round is for twins that have waited for the first.
-    for (int round = 0; round < 2 && !requests.isEmpty() && log.isPastGate(); round++) {
+    for (int round = 0; round < 2 && !requests.isEmpty() && log.has(Format.OF_0_7); round++) {
       requests.values().removeIf(it -> catalogue().listing(it.copy().id()).knows(it.copy().date()));
       List<Offer> due =
           requests.values().stream()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
@@ -157,7 +158,7 @@ class HeldCopiesTest {
 
   @Test
   void aRequestWaitsForTheEndOfAnUpgradeAndStopsNoSaleMeanwhile() throws IOException {
-    try (OriginRig rig = new OriginRig(folder, new MemoryLog().beforeGate())) {
+    try (OriginRig rig = new OriginRig(folder, new MemoryLog().beginIn(Format.OF_0_6))) {
       CatalogueChange.Copy first = OriginRig.store(rig.shows, "encore", 1);
       rig.catalogue.commit(new CatalogueChange.Publish(first, false));
       String second = OriginRig.publish(rig.shows, "encore", 2);

@@ -5,6 +5,7 @@ import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.replica.LogWorld;
@@ -246,7 +247,7 @@ class HandBackStoriesTest {
 
   @Test
   void afterARestoreFromBeforeTheGateTheDenialsWaitForIt() throws IOException {
-    world = LogWorld.beforeGate(1);
+    world = LogWorld.beginIn(Format.OF_0_6, 1);
     tickets = new SimulatedTickets(world, keys);
     TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
     Map<String, SimulatedDisk> images = imagesWithout("s1");

@@ -2,6 +2,7 @@ package com.lumendome.tickets.stories;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.state.MemoryLog;
@@ -56,7 +57,7 @@ class LostSalesTest {
 
   @Test
   void whatTheLastReleaseNotedOfKeysHoldsPastTheGate() {
-    MemoryLog log = new MemoryLog().beforeGate();
+    MemoryLog log = new MemoryLog().beginIn(Format.OF_0_6);
     Map<String, KeyUse> notes =
         Map.of(
             "lost-sales-of-2-0000000b", new KeyUse("", DAY_S * 400),

@@ -3,6 +3,7 @@ package com.lumendome.tickets.stories;
 import static com.lumendome.control.replica.LogWorld.ALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;
@@ -205,7 +206,7 @@ class LostTicketStoriesTest {
   }
 
   private void beginBeforeGate() throws IOException {
-    world = LogWorld.beforeGate(1);
+    world = LogWorld.beginIn(Format.OF_0_6, 1);
     tickets = new SimulatedTickets(world, keys);
   }
 

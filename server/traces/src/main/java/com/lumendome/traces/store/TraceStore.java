@@ -1,6 +1,7 @@
 package com.lumendome.traces.store;
 
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
@@ -131,7 +132,7 @@ public final class TraceStore implements PeerMachine {
     this.banSweep = new BanSweep(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
     unnotedHeads = new TreeMap<>(ledger.heads());
-    doubtsKeptMaps = !log.isPastGate();
+    doubtsKeptMaps = !log.has(Format.OF_0_7);
     hasRoom = storage.hasRoom();
     useGroups(List.of(config.group()), List.of(config.group()));
   }

@@ -2,6 +2,7 @@ package com.lumendome.traces.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.state.MemoryLog;
@@ -99,7 +100,7 @@ final class Group {
 
   /** A node's copy of the control log, which it reads anew at each start. */
   private final class LogCopy {
-    final MemoryLog log = beforeGate ? new MemoryLog().beforeGate() : new MemoryLog();
+    final MemoryLog log = beforeGate ? new MemoryLog().beginIn(Format.OF_0_6) : new MemoryLog();
     int changes;
 
     LogCopy() {

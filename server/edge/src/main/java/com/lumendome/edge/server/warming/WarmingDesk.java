@@ -1,6 +1,7 @@
 package com.lumendome.edge.server.warming;
 
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.edge.server.shows.Answers;
@@ -99,7 +100,7 @@ record WarmingDesk(Warmer warmer, ControlLog log, String edge) {
 
   private void commit(Supplier<CompletableFuture<Outcome>> change) {
     try {
-      log.requirePastGate("warming");
+      log.require(Format.OF_0_7, "warming");
       Answers.await(log.await(change.get().join().orThrow().index()));
     } catch (LogUnavailableException e) {
       throw new HttpError(503, String.valueOf(e.getMessage()));

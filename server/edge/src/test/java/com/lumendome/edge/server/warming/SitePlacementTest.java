@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.media.Digest;
@@ -175,7 +176,7 @@ class SitePlacementTest {
 
   @Test
   void theOrdersOfTheLastReleaseHoldBeforeTheGateAndAfterIt() {
-    MemoryLog old = new MemoryLog().beforeGate();
+    MemoryLog old = new MemoryLog().beginIn(Format.OF_0_6);
     for (String edges :
         List.of("\"*\",\"s1\",\"times:/2027\"", "\"s2\",\"site:oslo\",\"with:" + gala + "\"")) {
       String change =
