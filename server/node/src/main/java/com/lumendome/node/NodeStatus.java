@@ -37,6 +37,14 @@ public record NodeStatus(
     Object detail) {
   public static final String PATH = "/v1/status";
 
+  /** The name of that part in a problem or a warning. */
+  public static final String CONTROL_LOG = "the control log";
+
+  /** Whether it says that it, or a node that is not on the map, does not follow the control log. */
+  public boolean warnsOfLog() {
+    return warnings.stream().anyMatch(warning -> warning.startsWith(CONTROL_LOG + " fails:"));
+  }
+
   /** See {@link ClusterFile#mapVersion} and {@link ClusterFile#mapDigest}. */
   public record MapUsed(int version, String digest) {
     public static MapUsed of(ClusterFile cluster) {

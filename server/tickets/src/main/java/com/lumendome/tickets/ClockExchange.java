@@ -126,9 +126,13 @@ final class ClockExchange implements AutoCloseable {
     return node.membership().hasRole(origin, Role.ORIGIN) ? heard().of(origin, nowMs()) : slowest();
   }
 
-  /** For a showing, which goes by any clock that is left. */
+  /** For a showing, which goes by any clock that is left, and by this machine's own last. */
   Instant likeliestTimeAt(String origin) {
-    return heard().likeliest(origin, nowMs()).or(this::slowest).orElseGet(node.tickets()::now);
+    return heard()
+        .likeliest(origin, nowMs())
+        .or(this::slowest)
+        .or(this::ofRegistrars)
+        .orElseGet(node.tickets()::now);
   }
 
   Optional<Instant> slowest() {

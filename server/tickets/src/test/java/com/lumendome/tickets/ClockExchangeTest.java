@@ -1,6 +1,7 @@
 package com.lumendome.tickets;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.config.Role;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -87,6 +89,35 @@ class ClockExchangeTest {
                     .isBefore(Instant.now().plusMillis(100));
                 return heard.isPresent() && requests.get() >= 4;
               });
+    }
+  }
+
+  @Test
+  void aSiteThatHasHeardNoOriginTimesShowingsByTheRegistrarsAndNotByItself() throws IOException {
+    Duration behind = Duration.ofMinutes(1);
+    try (TestCluster cluster = new TestCluster(folder);
+        Node first = new Node(cluster.path, "registrar1", Role.REGISTRAR);
+        Node second = new Node(cluster.path, "registrar2", Role.REGISTRAR);
+        Node site = new Node(cluster.path, "s1", Role.EDGE);
+        ClockExchange clocks = new ClockExchange(site, _ -> false)) {
+      for (Node registrar : List.of(first, second)) {
+        registrar
+            .routes()
+            .get(
+                ClockExchange.PATH,
+                Access.NODE,
+                _ -> {
+                  long wallMs = Instant.now().minus(behind).toEpochMilli();
+                  OriginClocks.Reading now = new OriginClocks.Reading(wallMs, 0, 0L);
+                  return Response.json(new ClockExchange.Told(Map.of(registrar.id(), now), true));
+                });
+        registrar.start();
+      }
+      site.start();
+      await().atMost(Duration.ofSeconds(30)).until(() -> clocks.ofRegistrars().isPresent());
+
+      assertThat(clocks.likeliestTimeAt("origin1"))
+          .isCloseTo(Instant.now().minus(behind), within(Duration.ofSeconds(5)));
     }
   }
 }

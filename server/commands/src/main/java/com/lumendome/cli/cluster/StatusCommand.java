@@ -31,7 +31,7 @@ import tools.jackson.databind.JsonNode;
 @Command(
     name = "status",
     description =
-        "Shows how every node is. Exits with 3 unless all are ready, and run on this file and these keys.")
+        "Shows how every node is. Exits with 3 unless all are ready, follow the control log, and run on this file and these keys.")
 public final class StatusCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final int CERTIFICATE_WARNING_DAYS = 30;
@@ -54,9 +54,10 @@ public final class StatusCommand implements Callable<Integer> {
     List<NodePoll.Answer<NodeStatus>> answers = ask(cluster);
     if (!withOtherSettings(answers, settings).isEmpty()
         || !ignoringAnEdit(answers).isEmpty()
+        || !warningOfLog(answers).isEmpty()
         || otherRanges(cluster, answers).isPresent()
         || !KeysSurvey.mismatches(cluster, new MapSurvey(answers)).isEmpty()) {
-      // The file may have been saved a moment ago.
+      // The file may have been saved, or a node started, a moment ago.
       Thread.sleep(Node.REFRESH_PERIOD.plusMillis(500));
       answers = ask(cluster);
     }
@@ -84,6 +85,14 @@ public final class StatusCommand implements Callable<Integer> {
           .getErr()
           .println("lumen: an edit is not in force at these nodes: " + String.join(", ", behind));
     }
+    List<String> offLog = warningOfLog(answers);
+    if (!offLog.isEmpty()) {
+      spec.commandLine()
+          .getErr()
+          .println(
+              "lumen: not every node follows the control log; see the notes of "
+                  + MapSurvey.some(offLog));
+    }
     Optional<String> ranges = otherRanges(cluster, answers);
     ranges.ifPresent(why -> spec.commandLine().getErr().println("lumen: " + why));
     List<String> oldKeys = KeysSurvey.mismatches(cluster, new MapSurvey(answers));
@@ -94,6 +103,7 @@ public final class StatusCommand implements Callable<Integer> {
     return ready == answers.size()
             && others.isEmpty()
             && behind.isEmpty()
+            && offLog.isEmpty()
             && ranges.isEmpty()
             && oldKeys.isEmpty()
             && !clusterFile.hasUnappliedEdit()
@@ -161,6 +171,14 @@ public final class StatusCommand implements Callable<Integer> {
         .map(NodePoll.Answer::value)
         .filter(Objects::nonNull)
         .filter(status -> status.ignoredEdit() != null)
+        .map(NodeStatus::id)
+        .toList();
+  }
+
+  private static List<String> warningOfLog(List<NodePoll.Answer<NodeStatus>> answers) {
+    return new MapSurvey(answers)
+        .statuses()
+        .filter(NodeStatus::warnsOfLog)
         .map(NodeStatus::id)
         .toList();
   }

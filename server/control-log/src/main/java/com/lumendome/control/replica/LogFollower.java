@@ -26,11 +26,13 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an origin's or a site's copy of the control state. It follows one source that hears the
@@ -61,6 +63,12 @@ public final class LogFollower extends LogReplica {
 
   private long heardLeaderMs;
   private boolean downloading;
+
+  /** Since when it has known that it needs a snapshot. */
+  private OptionalLong behindSinceMs = OptionalLong.empty();
+
+  /** Sources whose snapshot did not arrive. Each other source gets a turn before they do again. */
+  private final Set<String> unfetched = new HashSet<>();
 
   /** By source, a snapshot that has turned out to lack entries of this copy. */
   private final Map<String, LogPosition> forks = new HashMap<>();
@@ -117,13 +125,23 @@ public final class LogFollower extends LogReplica {
 
   @Override
   public LogHealth health() {
+    boolean rejects = refusal() != null;
+    boolean refuses = rejects || !(caughtUp() || wasLatelyFit());
+    return new LogHealth(
+        index(), !via.isEmpty(), false, trouble(refuses), refuses, rejects, saver.failure());
+  }
 
-    String silence = "it hears no leader, so it learns of no revocation or new show";
-    boolean refuses = refusal() != null || !(caughtUp() || wasLatelyFit());
-    String behind = refuses ? "it has not caught up since it started" : null;
-    String refusal = hasParted() ? whyUnwelcome : refusal();
-    String trouble = refusal != null ? refusal : isCutOff() ? silence : behind;
-    return new LogHealth(index(), !via.isEmpty(), false, trouble, refuses, saver.failure());
+  private @Nullable String trouble(boolean refuses) {
+    if (refusal() != null) {
+      return hasParted() ? whyUnwelcome : refusal();
+    }
+    if (isCutOff()) {
+      return "it hears no leader, so it learns of no revocation or new show";
+    }
+    if (host.nowMs() - behindSinceMs.orElse(host.nowMs()) > LogHealth.QUIET_MS) {
+      return "the snapshot that it needs has not arrived, so it learns of no revocation or new show";
+    }
+    return refuses ? "it has not caught up since it started" : null;
   }
 
   /** While it was cut off, the log may have been restored, and have used the index again. */
@@ -179,7 +197,7 @@ public final class LogFollower extends LogReplica {
     pull(source, 0)
         .thenAccept(
             page -> {
-              if (via.isEmpty() && leadsToLeader(page)) {
+              if (via.isEmpty() && leadsToLeader(source, page)) {
                 roundIsOver.set(true);
                 follow(source, page);
               } else if (via.isEmpty() && vouchesForThis(page)) {
@@ -191,6 +209,7 @@ public final class LogFollower extends LogReplica {
 
   private void seekAgain(AtomicBoolean roundIsOver) {
     if (via.isEmpty() && !roundIsOver.get()) {
+      unfetched.clear();
       seek();
     }
   }
@@ -208,8 +227,11 @@ public final class LogFollower extends LogReplica {
         && !forks.containsValue(page.snapshot());
   }
 
-  private boolean leadsToLeader(FeedPage page) {
-    return fits(page) && !page.via().isEmpty() && !page.via().contains(self);
+  private boolean leadsToLeader(String source, FeedPage page) {
+    return fits(page)
+        && !(page.fit() == FeedPage.Fit.BEHIND && unfetched.contains(source))
+        && !page.via().isEmpty()
+        && !page.via().contains(self);
   }
 
   private void follow(String source, FeedPage page) {
@@ -226,7 +248,7 @@ public final class LogFollower extends LogReplica {
             pull(source, LogFeed.HOLD_MS)
                 .whenComplete(
                     (next, failure) -> {
-                      if (failure == null && leadsToLeader(next)) {
+                      if (failure == null && leadsToLeader(source, next)) {
                         follow(source, next);
                       } else {
                         via = List.of();
@@ -261,7 +283,11 @@ public final class LogFollower extends LogReplica {
   }
 
   private void download(String source, FeedPage page) {
-    if (!downloading && page.snapshot().index() > index()) {
+    if (page.snapshot().index() <= index()) {
+      return;
+    }
+    behindSinceMs = OptionalLong.of(behindSinceMs.orElse(host.nowMs()));
+    if (!downloading && !unfetched.contains(source)) {
       downloading = true;
       feed.download(source, page)
           .whenComplete(
@@ -269,6 +295,8 @@ public final class LogFollower extends LogReplica {
                 downloading = false;
                 if (failure == null) {
                   Background.guarded(() -> install(source, snapshot)).run();
+                } else {
+                  unfetched.add(source);
                 }
               });
     }
@@ -311,6 +339,7 @@ public final class LogFollower extends LogReplica {
 
   private void replaceWith(LogHistory log, ControlState itsState) {
     accept();
+    behindSinceMs = OptionalLong.empty();
     forks.clear();
     unwelcome.clear();
     whyUnwelcome = HANDING_BACK;
@@ -325,6 +354,7 @@ public final class LogFollower extends LogReplica {
     for (LoggedChange entry : entries) {
       if (entry.index() == index() + 1 && previousId == state.at().id()) {
         accept();
+        behindSinceMs = OptionalLong.empty();
         history.put(entry);
         state.apply(entry);
       }

@@ -136,8 +136,9 @@ public final class LogMember extends LogReplica {
         index(),
         knownLeader != null,
         self.equals(knownLeader),
-        lasting || refuses ? trouble : null,
+        lasting || refuses ? trouble : strays.complaint(),
         refuses,
+        false,
         diskFailure);
   }
 

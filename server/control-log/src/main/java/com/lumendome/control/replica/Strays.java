@@ -9,6 +9,7 @@ import com.lumendome.media.Excerpt;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The followers that have knocked at a member whose map lacks them. After a restore, they are the
@@ -24,6 +25,7 @@ final class Strays {
 
   private final LogHost host;
   private final Map<String, LogPosition> ends = new TreeMap<>();
+  private final Map<String, Long> knockedMs = new TreeMap<>();
   private long listensUntilMs = Long.MAX_VALUE;
 
   Strays(LogHost host) {
@@ -34,6 +36,7 @@ final class Strays {
   private boolean note(LogCall.Knock knock) {
     if (ends.size() < MOST && !host.everyNode().contains(knock.node())) {
       ends.put(Excerpt.of(knock.node()), knock.last());
+      knockedMs.put(Excerpt.of(knock.node()), host.nowMs());
     }
     return true;
   }
@@ -51,5 +54,19 @@ final class Strays {
         .map(Map.Entry::getKey)
         .filter(node -> !host.everyNode().contains(node))
         .toList();
+  }
+
+  /** Names those that still knock, since no revocation reaches them. */
+  @Nullable String complaint() {
+    knockedMs
+        .entrySet()
+        .removeIf(
+            it ->
+                host.nowMs() - it.getValue() > LogHealth.QUIET_MS
+                    || host.everyNode().contains(it.getKey()));
+    return knockedMs.isEmpty()
+        ? null
+        : "these nodes run, but are not on the map, so they learn of no revocation: %s. Stop them, or add them with 'lumen map apply'"
+            .formatted(String.join(", ", knockedMs.keySet()));
   }
 }

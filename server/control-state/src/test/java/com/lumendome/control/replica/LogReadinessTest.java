@@ -111,4 +111,50 @@ class LogReadinessTest {
       assertForTenSecondsThatAllAreReadyBut();
     }
   }
+
+  private void leaveBehindASnapshot(String follower) {
+    world.separate(follower, ALL);
+    world.commit(1);
+    world.lengthen();
+    world.run(2_000);
+    world.heal();
+  }
+
+  @Test
+  void aFollowerTakesFromAnOriginTheSnapshotThatNoMemberGetsThrough() {
+    world.losingPieces.addAll(LogWorld.MEMBERS);
+    leaveBehindASnapshot("s1");
+    world.run(15_000);
+
+    assertThat(world.numbers("s1")).containsExactly(1L);
+    assertThat(world.log("s1").health().trouble()).isNull();
+  }
+
+  @Test
+  void aFollowerThatGetsNoSnapshotSaysSoUntilItDoes() {
+    world.losingPieces.addAll(ALL);
+    leaveBehindASnapshot("s1");
+    world.run(5_000);
+    for (int look = 0; look < 100; look++) {
+      world.run(300);
+      assertThat(world.log("s1").health().trouble()).contains("learns of no revocation");
+    }
+
+    world.losingPieces.clear();
+    world.run(5_000);
+    world.assertAllHave(1L);
+    assertThat(world.log("s1").health().trouble()).isNull();
+  }
+
+  @Test
+  void membersNameANodeThatRunsOffTheMapUntilItStops() {
+    world.offTheMap.add("s1");
+    world.run(5_000);
+    assertThat(world.log("r1").health().trouble()).contains("not on the map", "s1");
+    assertThat(world.log("r1").health().refuses()).isFalse();
+
+    world.kill("s1");
+    world.run(5_000);
+    assertThat(world.log("r1").health().trouble()).isNull();
+  }
 }

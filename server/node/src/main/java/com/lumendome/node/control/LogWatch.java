@@ -5,6 +5,7 @@ import com.lumendome.control.replica.LogHealth;
 import com.lumendome.host.Background;
 import com.lumendome.host.files.DiskProbe;
 import com.lumendome.node.Node;
+import com.lumendome.node.NodeStatus;
 import com.lumendome.transport.FailingParts;
 import io.micrometer.core.instrument.Gauge;
 import java.util.concurrent.CompletableFuture;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * disk. It counts looks and not time, so that a pause of the whole process is not taken for a hang.
  */
 final class LogWatch implements AutoCloseable {
-  static final String PART = "the control log";
+  static final String PART = NodeStatus.CONTROL_LOG;
 
   static final int PATIENCE_LOOKS = DiskProbe.PATIENCE_LOOKS;
 
@@ -91,10 +92,18 @@ final class LogWatch implements AutoCloseable {
       LogHealth last = health;
       health =
           new LogHealth(
-              last.index(), false, false, last.trouble(), last.refuses(), last.diskFailure());
+              last.index(),
+              false,
+              false,
+              last.trouble(),
+              last.refuses(),
+              last.rejectsLog(),
+              last.diskFailure());
     } else if (looksSinceAsked == PATIENCE_LOOKS) {
       String why = "its thread does not answer, as when its disk hangs";
-      health = new LogHealth(health.index(), false, false, why, true, health.diskFailure());
+      health =
+          new LogHealth(
+              health.index(), false, false, why, true, health.rejectsLog(), health.diskFailure());
     }
   }
 
@@ -102,7 +111,7 @@ final class LogWatch implements AutoCloseable {
     LogHealth now = health;
     if (now.trouble() == null) {
       parts.works(PART);
-    } else if (now.refuses() && needsLog) {
+    } else if (now.rejectsLog() || (now.refuses() && needsLog)) {
       parts.isSilentAndStopsNode(PART, now.trouble());
     } else {
       parts.isSilent(PART, now.trouble());

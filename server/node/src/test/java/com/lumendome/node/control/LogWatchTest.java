@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a node says while the control log's thread or disk hangs. */
 class LogWatchTest {
-  private static final LogHealth LEADS = new LogHealth(7, true, true, null, false, null);
+  private static final LogHealth LEADS = new LogHealth(7, true, true, null, false, false, null);
 
   @TempDir Path folder;
   @AutoClose private TestCluster cluster;
@@ -77,5 +77,16 @@ class LogWatchTest {
     NodeStatus status = statusAfterAWhile();
     assertThat(status.problem()).isNull();
     assertThat(status.warnings()).containsExactly("the control log's disk fails: a write hangs");
+  }
+
+  @Test
+  void aTraceStoreIsReadyWithoutTheLogButNotWhileItRejectsIt() throws Exception {
+    start("traces1");
+    answer = completedFuture(new LogHealth(7, false, false, "no leader", true, false, null));
+    assertThat(statusAfterAWhile().problem()).isNull();
+    assertThat(statusAfterAWhile().warnsOfLog()).isTrue();
+
+    answer = completedFuture(new LogHealth(7, false, false, "it has parted", true, true, null));
+    assertThat(statusAfterAWhile().problem()).contains("it has parted");
   }
 }
