@@ -9,13 +9,26 @@ import java.util.Set;
 final class Cameras {
   static final int NONE = -1;
 
+  /**
+   * After one site has had no room for a new camera, the others get this long. The old camera has
+   * some 3 s in hand, and its site keeps the viewer's place for 5.
+   */
+  private static final long SEEKS_ROOM_US = 1_000_000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final List<Camera> all = new ArrayList<>();
 
   /** Since the viewer last chose, so that the player never goes back and forth between two. */
   private final Set<Integer> refused = new HashSet<>();
 
+  private long refusedRoomAtUs = NEVER;
+
   int shown;
   int fetched;
+
+  /** The address of the site that played before the switch. */
+  String placeAt = "";
 
   Cameras(Camera first) {
     all.add(first);
@@ -32,6 +45,28 @@ final class Cameras {
   void chosen(int camera) {
     Camera.checked(camera, all.size());
     refused.clear();
+  }
+
+  void fetch(int camera) {
+    fetched = camera;
+    refusedRoomAtUs = NEVER;
+  }
+
+  /** A site has said that it is full. */
+  void refusedRoom(long nowUs) {
+    if (fetched != shown) {
+      refusedRoomAtUs = Math.min(refusedRoomAtUs, nowUs);
+    }
+  }
+
+  /** Of the switch that is under way. */
+  boolean wasRefusedRoom() {
+    return fetched != shown && refusedRoomAtUs != NEVER;
+  }
+
+  /** Whether it is time to give a switch up, and to play on with the camera that is shown. */
+  boolean findsNoRoom(long nowUs) {
+    return wasRefusedRoom() && !refused.contains(shown) && nowUs - refusedRoomAtUs >= SEEKS_ROOM_US;
   }
 
   /** Where to turn when the one that is fetched cannot be had. Other failures are the ticket's. */

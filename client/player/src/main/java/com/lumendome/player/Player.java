@@ -126,8 +126,8 @@ public final class Player {
             uploader,
             new Opener(),
             atUs ->
-                Stream.concat(
-                    Stream.of(details().playingAddress()), failover.sitesForUploads(atUs)));
+                Stream.concat(Stream.of(details().playingAddress()), failover.sitesForUploads(atUs))
+                    .filter(address -> !address.isEmpty()));
     this.reporter = new ExperienceReporter(uploader.viewing(), clock, buffer);
     this.receiver =
         new Receiver(
@@ -209,6 +209,9 @@ public final class Player {
   public void tick(long nowUs) {
     if (closed) {
       uploadRoute.tick(null, List.of(), nowUs);
+      if (!uploadRoute.isInLastRound()) {
+        earlierCameras.tick(cameras.fetched, false, nowUs);
+      }
       return;
     }
     lag.tick(nowUs);
@@ -259,10 +262,16 @@ public final class Player {
       close();
       if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
         uploadRoute.lastRound(nowUs);
+        earlierCameras.lastRounds();
       }
       if (!leaving) {
         listener.failed(failure);
       }
+    } else if (cameras.findsNoRoom(nowUs) && failover.holdup(nowUs).kind() != Holdup.Kind.SERVED) {
+      listener.cameraRefused(
+          cameras.fetched,
+          new PlayerException(PlayerException.Kind.NO_ROOM, "no site has room for this camera"));
+      dialFor(cameras.shown, nowUs);
     }
   }
 
@@ -359,7 +368,15 @@ public final class Player {
 
   private void dialFor(int camera, long nowUs) {
     reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
+    if (failover.playing() != null) {
+      cameras.placeAt = details().playingAddress();
+    }
     failover.closeForNewCamera(nowUs);
+    if (cameras.wasRefusedRoom() && !cameras.placeAt.isEmpty()) {
+      // It was the camera that had no room there, and the viewer's place is still kept.
+      failover.sites().called(cameras.placeAt);
+      failover.sites().returnTo(cameras.placeAt);
+    }
     uploadRoute.close();
     partial.forget();
     receiver.switchesCamera();
@@ -375,7 +392,7 @@ public final class Player {
     } else {
       buffer.beginSwitch();
     }
-    cameras.fetched = camera;
+    cameras.fetch(camera);
     listener.fetching(camera);
     if (!buffer.knowsShow()) {
       showFetched();
@@ -404,12 +421,17 @@ public final class Player {
   public void leave(long nowUs) {
     leaving = true;
     failover.leave();
+    if (!closed) {
+      earlierCameras.lastRounds();
+    }
     pause(nowUs);
   }
 
   /** Whether sites have confirmed all that {@link #leave} has sent, or never will. */
   public boolean hasLeft() {
-    return closed ? !uploadRoute.isInLastRound() : uploader.pending() == 0 && reporter.isDone();
+    return closed
+        ? !uploadRoute.isInLastRound() && !earlierCameras.hasLastRoundsLeft(cameras.fetched)
+        : uploader.pending() == 0 && reporter.isDone();
   }
 
   /** Holds the picture, and goes on to sharpen it. Also sends the rest of the trace. */
@@ -558,6 +580,10 @@ public final class Player {
     reporter.receive(connection, message);
     if (message instanceof SiteMessage.Goodbye && connection.equals(failover.playing())) {
       reporter.sendLast(connection, receiver.moves(), leaving, nowUs);
+    }
+    if (message instanceof SiteMessage.Goodbye goodbye
+        && goodbye.reason() == SiteMessage.Reason.FULL) {
+      cameras.refusedRoom(nowUs);
     }
     if (scheduled) {
       showing.receive(connection, failover.playing(), message, nowUs);

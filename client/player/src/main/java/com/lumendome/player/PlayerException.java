@@ -15,7 +15,9 @@ public final class PlayerException extends RuntimeException {
     /** The player itself has failed; the exception's cause says how. */
     INTERNAL,
     /** The application has not said that it can decode this show's video. */
-    UNSUPPORTED_CODEC
+    UNSUPPORTED_CODEC,
+    /** No site has room for a camera's larger base layer. It refuses a switch, and ends nothing. */
+    NO_ROOM
   }
 
   private final Kind kind;

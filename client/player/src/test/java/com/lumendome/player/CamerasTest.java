@@ -9,6 +9,7 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.media.coding.BaseGops;
 import com.lumendome.player.PlayerRig.Socket;
 import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Outcome;
@@ -17,6 +18,7 @@ import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.SiteMessage.ShowingStart;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Upload;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,6 +28,7 @@ class CamerasTest {
   private static final TinyShow DRUMS = new TinyShow(2);
   private static final TinyShow CROWD = new TinyShow(3);
   private static final Goodbye UNPUBLISHED = Goodbye.of(Reason.UNKNOWN_SHOW, "unpublished");
+  private static final Goodbye FULL = Goodbye.of(Reason.FULL, "no room");
   private static final Goodbye REVOKED = Goodbye.of(Reason.BAD_TICKET, "revoked");
 
   private PlayerRig rig = playing(new PlayerRig(1, "home"));
@@ -235,6 +238,106 @@ class CamerasTest {
     rig.runTo(4_200);
     assertThat(stray.open).isFalse();
     assertThat(rig.saved).hasSameSizeAs(stray.sent(Upload.class));
+  }
+
+  @Test
+  void aCameraThatFindsNoRoomIsGivenUpAndThePlaceIsTakenBack() {
+    rig = playing(new PlayerRig(1, "home", "other"));
+    switchTo(1).hedging().say(FULL).standBy();
+    rig.runTo(3_100);
+    assertThat(rig.last().address).isEqualTo("other");
+    rig.last().hedging().say(FULL).standBy();
+    rig.runTo(3_990);
+    assertThat(rig.refusedCameras).isEmpty();
+    rig.runTo(4_100);
+    assertThat(rig.refusedCameras).containsExactly(1);
+
+    assertThat(rig.last().camera).isZero();
+    assertThat(rig.last().address).isEqualTo("home");
+    assertThat(rig.failures).isEmpty();
+  }
+
+  @Test
+  void thatPlaceIsAskedForAtOnceHoweverMuchIsInHand() {
+    switchTo(1).hedging().say(FULL).standBy();
+    rig.runTo(4_100);
+
+    assertThat(rig.last().camera).isZero();
+    assertThat(rig.last().asks()).isOne();
+    rig.last().welcome().base(10, 14);
+    rig.runTo(14_000);
+    assertShows(1, 12_000);
+    assertThat(rig.player.stats().stalledUs()).isZero();
+  }
+
+  @Test
+  void aCameraThatANeighborHasRoomForIsNotGivenUp() {
+    rig = playing(new PlayerRig(1, "home", "other"));
+    switchTo(1).hedging().say(FULL).standBy();
+    rig.runTo(3_100);
+    Socket other = rig.last().welcome(DRUMS);
+    rig.runTo(4_200);
+    other.base(2, 6);
+    rig.runTo(4_300);
+
+    assertThat(rig.refusedCameras).isEmpty();
+    assertShows(2, 2_300);
+  }
+
+  @Test
+  void leavingSendsTheTraceOfEveryEarlierCameraThoughItsLastRoundsFailed() {
+    watchThreeCamerasWhileNothingIsSaved();
+    int before = rig.standbys.size();
+    rig.player.leave(rig.nowUs);
+    saveAll(rig.last(), before);
+
+    assertThat(rig.player.uploadsPending()).isZero();
+  }
+
+  @Test
+  void soDoesBeingSuperseded() {
+    watchThreeCamerasWhileNothingIsSaved();
+    int before = rig.standbys.size();
+    rig.last().say(new Goodbye(Reason.SUPERSEDED, Hello.MAX_COUNTER, "elsewhere"));
+    assertThat(rig.failures).hasSize(1);
+    saveAll(rig.last(), before);
+
+    assertThat(rig.player.uploadsPending()).isZero();
+    assertThat(rig.player.hasLeft()).isTrue();
+  }
+
+  @Test
+  void andSoDoesTheStoresReturn() {
+    watchThreeCamerasWhileNothingIsSaved();
+    saveAll(rig.last(), rig.standbys.size());
+
+    assertThat(rig.player.uploadsPending()).isZero();
+  }
+
+  /** It ends paused, in a long rest between the rounds of the first two. */
+  private void watchThreeCamerasWhileNothingIsSaved() {
+    switchTo(1).welcome(DRUMS).base(1, 10);
+    rig.runTo(5_000);
+    switchTo(2).welcome(CROWD).base(3, 12);
+    rig.runTo(7_000);
+    rig.player.pause(rig.nowUs);
+    rig.runTo(62_000);
+    assertThat(rig.standbys).noneMatch(it -> it.open);
+  }
+
+  /** For the 2 s that a closing player waits, with the standbys from that one on. */
+  private void saveAll(Socket playing, int firstStandby) {
+    for (int step = 0; step < 20 && !(rig.player.hasLeft() && !rig.failures.isEmpty()); step++) {
+      List<Socket> open = new ArrayList<>(rig.standbys.subList(firstStandby, rig.standbys.size()));
+      open.forEach(Socket::standBy);
+      open.add(playing);
+      for (Socket socket : open.stream().filter(it -> it.open).toList()) {
+        for (Upload upload : socket.sent(Upload.class)) {
+          socket.say(new Receipt(Digest.of(upload.chunk()), Outcome.SAVED));
+        }
+      }
+      rig.runTo((int) (rig.nowUs / 1_000) + 100);
+    }
   }
 
   @Test

@@ -17,7 +17,10 @@ public interface HeadsetListener {
   /** The frames, the show, the streams and the media are now this camera's. */
   default void cameraChanged(int camera) {}
 
-  /** It is unpublished, or cannot be decoded. The player stays with its camera, or turns to 0. */
+  /**
+   * It is unpublished, cannot be decoded, or finds no room at any site. The player stays with its
+   * camera, or turns to 0.
+   */
   default void cameraRefused(int camera, PlayerException why) {}
 
   /** A site has renewed the ticket, or the application has replaced it. Keep it for a restart. */

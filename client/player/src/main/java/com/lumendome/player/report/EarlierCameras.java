@@ -1,6 +1,7 @@
 package com.lumendome.player.report;
 
 import com.lumendome.player.connection.Connections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -14,13 +15,21 @@ public final class EarlierCameras {
   /** Between a round of sites that has left chunks unsaved and the next. It doubles with each. */
   private static final long FIRST_REST_US = 5_000_000;
 
+  private static final long LONGEST_REST_US = 80_000_000;
+  private static final int NONE = -1;
+
   private final TraceUploader uploader;
   private final Connections.Opener opener;
   private final LongFunction<Stream<String>> sites;
+
+  /** By camera, so that one which no site has holds no other up. */
+  private final long[] nextAtUs = new long[TraceUploader.MOST_CAMERAS];
+
+  private final long[] restUs = new long[TraceUploader.MOST_CAMERAS];
   private @Nullable UploadRoute route;
   private int camera;
-  private long nextAtUs = Long.MIN_VALUE;
-  private long restUs = FIRST_REST_US;
+  private int recoveries;
+  private boolean last;
 
   /** Takes the sites that the player knows at a time, the best first. */
   public EarlierCameras(
@@ -28,6 +37,7 @@ public final class EarlierCameras {
     this.uploader = uploader;
     this.opener = opener;
     this.sites = sites;
+    endRests();
   }
 
   /** Null between rounds. */
@@ -35,26 +45,63 @@ public final class EarlierCameras {
     return route;
   }
 
+  /** For a player that is ending. Each camera gets a fresh round, whether or not it is served. */
+  public void lastRounds() {
+    if (route != null && !route.isSaving()) {
+      endRound();
+    }
+    endRests();
+    last = true;
+  }
+
+  public boolean hasLastRoundsLeft(int fetched) {
+    return last && (route != null || due(fetched, Long.MIN_VALUE) != NONE);
+  }
+
   /** A round begins only while the player is served, since a picture comes first. */
   public void tick(int fetched, boolean served, long nowUs) {
+    if (recoveries != uploader.recoveries()) {
+      recoveries = uploader.recoveries();
+      endRests();
+    }
     if (route != null) {
       route.tick(null, List.of(), nowUs);
       if (camera == fetched || !route.isInLastRound()) {
         boolean failed = camera != fetched && uploader.pending(camera) > 0;
-        nextAtUs = failed ? nowUs + restUs : nowUs;
-        restUs = failed ? 2 * restUs : FIRST_REST_US;
-        close();
+        nextAtUs[camera] = failed ? nowUs + restUs[camera] : Long.MIN_VALUE;
+        restUs[camera] = failed ? Math.min(LONGEST_REST_US, 2 * restUs[camera]) : FIRST_REST_US;
+        endRound();
       }
-    } else if (served && nowUs >= nextAtUs && uploader.pending() > uploader.pending(fetched)) {
-      do {
-        camera = (camera + 1) % TraceUploader.MOST_CAMERAS;
-      } while (camera == fetched || uploader.pending(camera) == 0);
+    }
+    int next = route == null && (served || last) ? due(fetched, last ? Long.MIN_VALUE : nowUs) : NONE;
+    if (next != NONE) {
+      camera = next;
       route = new UploadRoute(uploader, opener, sites, () -> camera);
       route.lastRound(nowUs);
     }
   }
 
   public void close() {
+    last = false;
+    endRound();
+  }
+
+  private int due(int fetched, long nowUs) {
+    for (int step = 1; step <= nextAtUs.length; step++) {
+      int next = (camera + step) % nextAtUs.length;
+      if (next != fetched && uploader.pending(next) > 0 && nowUs >= nextAtUs[next]) {
+        return next;
+      }
+    }
+    return NONE;
+  }
+
+  private void endRests() {
+    Arrays.fill(nextAtUs, Long.MIN_VALUE);
+    Arrays.fill(restUs, FIRST_REST_US);
+  }
+
+  private void endRound() {
     if (route != null) {
       route.close();
     }

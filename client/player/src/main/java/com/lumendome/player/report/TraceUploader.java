@@ -44,12 +44,14 @@ public final class TraceUploader {
   private int lastSlot = -1;
   private int pendingSamples;
   private int lost;
+  private int recoveries;
 
   private static final class Pending {
     final Upload upload;
     final int camera;
     final int samples;
     long sendAtUs = Long.MIN_VALUE;
+    int sends;
 
     Pending(byte[] chunk, int camera, int samples) {
       this.camera = camera;
@@ -127,6 +129,7 @@ public final class TraceUploader {
       }
       if (nowUs >= chunk.sendAtUs) {
         chunk.sendAtUs = nowUs + UNANSWERED_US;
+        chunk.sends++;
         socket.send(chunk.upload);
       }
       if (++inFlight == MAX_IN_FLIGHT) {
@@ -156,6 +159,8 @@ public final class TraceUploader {
     if (receipt.outcome() == Outcome.REFUSED) {
       lost++;
       listener.refused(receipt.chunk());
+    } else if (chunk.sends > 1) {
+      recoveries++;
     }
     return receipt.outcome() == Outcome.SAVED;
   }
@@ -166,6 +171,11 @@ public final class TraceUploader {
 
   int pending(int of) {
     return pendingByCamera[of];
+  }
+
+  /** How many chunks were saved only at a later try, which shows that a fault has ended. */
+  int recoveries() {
+    return recoveries;
   }
 
   public int lost() {

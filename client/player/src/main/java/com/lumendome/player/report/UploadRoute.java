@@ -83,6 +83,11 @@ public final class UploadRoute {
     return last && (own != null || !untried.isEmpty());
   }
 
+  /** Whether the site whose turn it is has answered, and has put no chunk off. */
+  boolean isSaving() {
+    return ownIsReady && !deferred;
+  }
+
   public void tick(@Nullable SiteConnection playing, List<SiteConnection> open, long nowUs) {
     if (uploader.pending(camera.getAsInt()) == 0 && last) {
       close();
