@@ -73,7 +73,8 @@ public final class EarlierCameras {
         endRound();
       }
     }
-    int next = route == null && (served || last) ? due(fetched, last ? Long.MIN_VALUE : nowUs) : NONE;
+    int next =
+        route == null && (served || last) ? due(fetched, last ? Long.MIN_VALUE : nowUs) : NONE;
     if (next != NONE) {
       camera = next;
       route = new UploadRoute(uploader, opener, sites, () -> camera);
