@@ -28,6 +28,14 @@ public interface ControlPart {
    */
   default void convert(Format to, long index) {}
 
+  /**
+   * A rebuild makes this copy the start of a generation, which may lack what others went on to do.
+   * Only the rebuilding member calls it, and all take its snapshot. It must not throw.
+   *
+   * @param epoch a random number, which no other rebuild has
+   */
+  default void rebuilt(long epoch) {}
+
   void save(DataOutput out) throws IOException;
 
   /** Called once, on an empty part that nobody reads yet, with what {@link #save} wrote. */

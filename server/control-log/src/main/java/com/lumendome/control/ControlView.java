@@ -1,5 +1,6 @@
 package com.lumendome.control;
 
+import com.lumendome.control.history.Ancestry;
 /** The whole control state, to read: as a node has it, or as a part sees it while it is changed. */
 public interface ControlView {
   /** Ask each time: a snapshot replaces the object. It holds every change up to {@link #index}. */
@@ -7,6 +8,13 @@ public interface ControlView {
 
   /** Of the last change in this copy. It falls only when a restore has lost what the copy had. */
   long index();
+
+  /** Says which entries this copy has, where an index alone cannot. */
+  Ancestry ancestry();
+
+  default Ancestry.EntryName lastEntry() {
+    return ancestry().nameOf(index());
+  }
 
   /** The cluster's lasting id, which outlives its keys and a rebuilt log. Empty until known. */
   String clusterId();

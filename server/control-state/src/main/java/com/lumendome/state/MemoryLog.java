@@ -1,5 +1,6 @@
 package com.lumendome.state;
 
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlPart;
@@ -22,6 +23,7 @@ public final class MemoryLog implements ControlLog {
   private final PartSet parts = new PartSet(ControlParts.all(), this);
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<Long, Outcome> answered = new HashMap<>();
+  private final Ancestry ancestry = new Ancestry();
   private final String clusterId;
   private volatile long index = 1;
   private volatile boolean reachable = true;
@@ -39,6 +41,12 @@ public final class MemoryLog implements ControlLog {
   public MemoryLog beginIn(Format format) {
     parts.beginIn(format);
     return this;
+  }
+
+  /** Tells the parts of a rebuild, which counts as one change. */
+  public synchronized void rebuild(long epoch) {
+    parts.all().forEach(part -> part.rebuilt(epoch));
+    index = index + 1;
   }
 
   /** While it is not, proposals and reads fail. */
@@ -84,6 +92,11 @@ public final class MemoryLog implements ControlLog {
   @Override
   public long index() {
     return index;
+  }
+
+  @Override
+  public Ancestry ancestry() {
+    return ancestry;
   }
 
   @Override

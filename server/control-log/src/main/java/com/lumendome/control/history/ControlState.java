@@ -99,6 +99,7 @@ public final class ControlState implements ControlView {
     return at;
   }
 
+  @Override
   public Ancestry ancestry() {
     return ancestry;
   }
@@ -108,16 +109,15 @@ public final class ControlState implements ControlView {
     return new Generation(number, ancestry.nameOf(number * LogPosition.GENERATION).epoch());
   }
 
-  public Ancestry.EntryName lastEntry() {
-    return ancestry.nameOf(at.index());
-  }
-
   /**
    * Jumps to the start of a generation, with an epoch of its own. See {@link Ancestry.EpochSpan}.
    */
   public void beginGeneration(
       long generation, long epoch, List<String> group, List<String> skipped) {
     long first = generation * LogPosition.GENERATION;
+    if (at.index() > 0) {
+      parts.all().forEach(part -> part.rebuilt(epoch));
+    }
     ancestry.add(new Ancestry.EpochSpan(epoch, first, first, false, List.copyOf(skipped)));
     members = group;
     at = new LogPosition(at.cluster(), at.term(), first, epoch);

@@ -1,5 +1,6 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.history.Ancestry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.ChangeId;
@@ -84,6 +85,16 @@ public abstract class LogReplica implements ControlLog {
   @Override
   public long index() {
     return state.at().index();
+  }
+
+  @Override
+  public Ancestry ancestry() {
+    return state.ancestry();
+  }
+
+  @Override
+  public Ancestry.EntryName lastEntry() {
+    return state.lastEntry();
   }
 
   @Override
