@@ -1,6 +1,7 @@
 package com.lumendome.control;
 
 import com.lumendome.control.history.Ancestry;
+
 /** The whole control state, to read: as a node has it, or as a part sees it while it is changed. */
 public interface ControlView {
   /** Ask each time: a snapshot replaces the object. It holds every change up to {@link #index}. */

@@ -1,6 +1,5 @@
 package com.lumendome.state;
 
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlPart;
@@ -9,6 +8,7 @@ import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.PartSet;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.media.BadInputException;
 import java.util.HashMap;
 import java.util.List;

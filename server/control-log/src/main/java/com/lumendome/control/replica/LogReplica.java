@@ -1,6 +1,5 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.history.Ancestry;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.ChangeId;
@@ -9,6 +8,7 @@ import com.lumendome.control.ControlPart;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.ControlState;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.wire.LogCaller;
