@@ -1,5 +1,6 @@
 package com.lumendome.keys;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -44,31 +45,55 @@ public record Ticket(
     Extras extras,
     @Nullable Follows follows) {
 
+  /** The serial of the last entry that an epoch of the control log had before a sale. */
+  public record EpochEnd(long epoch, long serial) {}
+
   /**
    * What came before the sale. Any other revocation of the viewer ends the ticket.
    *
    * @param ids of the viewer's last revocations, and of the scheduling of its showing
    * @param floor the serial up to which revocations had been dropped, in that epoch; or 0
+   * @param past the sale's own epoch, and perhaps some before it. Release 0.7.0 names none
    */
-  public record Follows(List<Long> ids, long floorEpoch, long floor) {
+  public record Follows(List<Long> ids, long floorEpoch, long floor, List<EpochEnd> past) {
     public Follows {
       ids = List.copyOf(ids);
+      past = List.copyOf(past);
     }
 
-    /** The floor, its epoch and the ids as 64-bit words in Base64url; empty if there are none. */
+    /** The floor, its epoch and the ids; empty if there are none. */
     String text() {
-      ByteBuffer words = ByteBuffer.allocate(Long.BYTES * (2 + ids.size()));
-      words.putLong(floor).putLong(floorEpoch);
-      ids.forEach(words::putLong);
-      return floor == 0 && ids.isEmpty() ? "" : Base64URL.encode(words.array()).toString();
+      return floor == 0 && ids.isEmpty()
+          ? ""
+          : encode(Stream.concat(Stream.of(floor, floorEpoch), ids.stream()).toList());
     }
 
-    static Follows parse(String text) {
-      LongBuffer words = ByteBuffer.wrap(new Base64URL(text).decode()).asLongBuffer();
-      List<Long> all = Stream.generate(words::get).limit(words.limit()).toList();
+    String pastText() {
+      return encode(past.stream().flatMap(end -> Stream.of(end.epoch, end.serial)).toList());
+    }
+
+    static Follows parse(String text, String pastText) {
+      List<Long> all = decode(text);
+      List<Long> ends = decode(pastText);
+      List<EpochEnd> past =
+          IntStream.range(0, ends.size() / 2)
+              .mapToObj(i -> new EpochEnd(ends.get(2 * i), ends.get(2 * i + 1)))
+              .toList();
       return all.size() < 2
-          ? new Follows(List.of(), 0, 0)
-          : new Follows(all.subList(2, all.size()), all.get(1), all.get(0));
+          ? new Follows(List.of(), 0, 0, past)
+          : new Follows(all.subList(2, all.size()), all.get(1), all.get(0), past);
+    }
+
+    /** As 64-bit words in Base64url. */
+    private static String encode(List<Long> words) {
+      ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES * words.size());
+      words.forEach(bytes::putLong);
+      return Base64URL.encode(bytes.array()).toString();
+    }
+
+    private static List<Long> decode(String text) {
+      LongBuffer words = ByteBuffer.wrap(new Base64URL(text).decode()).asLongBuffer();
+      return Stream.generate(words::get).limit(words.limit()).toList();
     }
   }
 

@@ -99,6 +99,7 @@ public final class TicketIssuer {
                 .claim(Tickets.VIEWER_SERIAL_CLAIM, unlessZero(ticket.viewerSerial()))
                 .claim(Tickets.EPOCHS_CLAIM, ticket.epochs().isEmpty() ? null : ticket.epochs())
                 .claim(Tickets.FOLLOWS_CLAIM, follows == null ? null : follows.text())
+                .claim(Tickets.PAST_CLAIM, follows == null ? null : unlessEmpty(follows.pastText()))
                 .claim(Tickets.SHOW_SERIAL_CLAIM, unlessZero(ticket.showSerial()))
                 .claim(
                     Tickets.EXACT_NAME_CLAIM,

@@ -35,6 +35,7 @@ public final class Tickets {
   static final String CLUSTER_CLAIM = "log";
   static final String EPOCHS_CLAIM = "epochs";
   static final String FOLLOWS_CLAIM = "after";
+  static final String PAST_CLAIM = "past";
   static final String EXACT_NAME_CLAIM = "exact";
   static final String NEAR_CLAIM = "near";
   public static final String SHOWING_CLAIM = "showing";
@@ -161,6 +162,7 @@ public final class Tickets {
         throw new BadInputException("a ticket needs the claims sub, show and exp");
       }
       String follows = claims.getStringClaim(FOLLOWS_CLAIM);
+      String past = Objects.requireNonNullElse(claims.getStringClaim(PAST_CLAIM), "");
       Date opens = claims.getNotBeforeTime();
       return new Ticket(
           viewer,
@@ -176,7 +178,7 @@ public final class Tickets {
           oldSale(claims),
           epochs(claims),
           extras(claims),
-          follows == null ? null : Ticket.Follows.parse(follows));
+          follows == null ? null : Ticket.Follows.parse(follows, past));
     } catch (ParseException | JOSEException | NullPointerException e) {
       // The library throws the last of these for a header that is the JSON value null.
       throw new BadInputException("the ticket is not a signed JWT", e);

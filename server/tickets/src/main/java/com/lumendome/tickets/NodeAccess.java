@@ -175,8 +175,13 @@ public final class NodeAccess {
   public void keepAfterRestore(Supplier<List<String>> keyIds, Supplier<String> signsWith) {
     upkeep.add(
         _ ->
-            AccessUpkeep.keepKeys(
-                log, node.id(), keyIds.get(), signsWith.get(), node.tickets().now()));
+            // The date stands for good, so it waits for the cluster's time.
+            clocks
+                .timeAt(node.id())
+                .map(
+                    now ->
+                        AccessUpkeep.keepKeys(log, node.id(), keyIds.get(), signsWith.get(), now))
+                .orElse(List.of()));
   }
 
   /** Runs the check each second, once this node has caught up. */

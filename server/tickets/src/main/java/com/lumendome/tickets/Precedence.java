@@ -20,32 +20,36 @@ import java.util.Optional;
 public final class Precedence {
   private Precedence() {}
 
-  /** For a ticket that is being sold. */
-  public static Ticket name(Ticket ticket, ControlView log) {
+  /** For the tickets of one sale, which differ only in their viewers. */
+  public static List<Ticket> name(List<Ticket> sale, ControlView log) {
     AccessState state = log.part(AccessState.KIND);
     Showings showings = log.part(Showings.KIND);
-    List<Digest> keys = RevocationKey.covering(ticket);
+    long serial = sale.getFirst().viewerSerial();
     Optional<Long> scheduling =
         showings
-            .named(ticket.extras().showing())
+            .named(sale.getFirst().extras().showing())
             .map(showings::indexOf)
             // It may have been cancelled and scheduled again since the order was read.
-            .filter(index -> AccessState.serialAt(index) <= ticket.viewerSerial());
-    List<Long> ids = new ArrayList<>(state.revocationIds(keys));
-    scheduling.map(state::idAt).ifPresent(ids::add);
-    // After the revocations, of which the floor takes the place.
-    long floor = state.horizon().floor();
-    Ticket named = ticket.following(new Ticket.Follows(ids, state.epochOf(floor), floor));
-    if (log.has(Format.OF_0_7)) {
-      return named;
+            .filter(index -> AccessState.serialAt(index) <= serial);
+    List<List<Digest>> keys = sale.stream().map(RevocationKey::covering).toList();
+    List<Ticket.Follows> follows =
+        state.followedNow(keys, scheduling.map(state::idAt).stream().toList());
+    boolean pastGate = log.has(Format.OF_0_7);
+    List<Ticket> named = new ArrayList<>();
+    for (int i = 0; i < sale.size(); i++) {
+      Ticket ticket = sale.get(i).following(follows.get(i));
+      if (!pastGate) {
+        // Until the gate, any site may run release 0.6.1.
+        List<Long> serials =
+            List.of(
+                serial,
+                Math.min(serial, state.revocationSerial(keys.get(i))),
+                scheduling.map(AccessState::serialAt).orElse(0L));
+        ticket = ticket.inEpochs(OldTickets.epochsOf(state, serials));
+      }
+      named.add(ticket);
     }
-    // Until the gate, any site may run release 0.6.1.
-    List<Long> serials =
-        List.of(
-            ticket.viewerSerial(),
-            Math.min(ticket.viewerSerial(), state.revocationSerial(keys)),
-            scheduling.map(AccessState::serialAt).orElse(0L));
-    return named.inEpochs(OldTickets.epochsOf(state, serials));
+    return named;
   }
 
   /** Whether the ticket was sold for this scheduling of its showing, and not for an earlier one. */

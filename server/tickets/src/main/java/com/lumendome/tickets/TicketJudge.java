@@ -228,7 +228,8 @@ public record TicketJudge(
         if (!pass.get().isSealedWith(secret)) {
           throw new BadInputException("the pass's signature is wrong");
         }
-      } else if (tickets.isForPassesOnly(sold.keyId())) {
+      } else if (tickets.isForPassesOnly(sold.keyId())
+          || log.part(AccessState.KIND).keys().isRetired(sold.keyId())) {
         throw new Denial(Kind.TICKET, "the ticket's key is retired", sold);
       }
       return new Admitted(

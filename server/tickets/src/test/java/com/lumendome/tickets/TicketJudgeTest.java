@@ -278,6 +278,17 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aKeyThatTheLogHasRetiredBeginsNoViewingAtASiteWithOlderFiles() {
+    String ticket = issue("ann", Ticket.OPEN);
+    String pass = pass(ticket);
+
+    commit(new AccessChange.KeysRetired(List.of(issuer().keyId()), false));
+
+    assertDenied(ticket, Kind.TICKET, "retired");
+    assertThat(judge().admit(pass).passed()).isTrue();
+  }
+
+  @Test
   void aKeyRetiredInDueCourseSparesViewingsAndALeakedOneDoesNot() throws IOException {
     TicketKeys ticketKeys = new TicketKeys(keys, () -> atOrigin);
     TicketJudge stale = judge();
@@ -458,7 +469,10 @@ class TicketJudgeTest {
                 name, name + "n", atOrigin.toEpochMilli(), Optional.of(new Digest(5, 6, 7, 8))),
             null);
     int ids = RevocationKey.covering(bare).size() * Revocations.MOST_IDS + 1;
-    Ticket longest = bare.following(new Ticket.Follows(Collections.nCopies(ids, -1L), -1, large));
+    List<Ticket.EpochEnd> past =
+        Collections.nCopies(AccessState.WORDS_IN_TICKET / 2, new Ticket.EpochEnd(-1, large));
+    Ticket longest =
+        bare.following(new Ticket.Follows(Collections.nCopies(ids, -1L), -1, large, past));
 
     String signed = issuer().sign(longest);
     assertThat(new Tickets(keys, () -> atOrigin).verifySignature(signed)).isEqualTo(longest);
@@ -671,28 +685,25 @@ class TicketJudgeTest {
   }
 
   private String issue(String viewer, Instant opens, Ticket.Extras extras) {
-    Instant expires = (opens.equals(Ticket.OPEN) ? atOrigin : opens).plus(HOUR);
-    long serial = AccessState.serialAt(log.index());
-    long showSerial = log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial();
-    return issuer()
-        .sign(
-            Precedence.name(
-                new Ticket(
-                    viewer,
-                    SHOW,
-                    issuer().keyId(),
-                    "origin1",
-                    opens,
-                    expires,
-                    serial,
-                    showSerial,
-                    false,
-                    log.clusterId(),
-                    null,
-                    List.of(),
-                    extras,
-                    null),
-                log));
+    return issuer().sign(Precedence.name(List.of(draft(viewer, opens, extras)), log).getFirst());
+  }
+
+  private Ticket draft(String viewer, Instant opens, Ticket.Extras extras) {
+    return new Ticket(
+        viewer,
+        SHOW,
+        issuer().keyId(),
+        "origin1",
+        opens,
+        (opens.equals(Ticket.OPEN) ? atOrigin : opens).plus(HOUR),
+        AccessState.serialAt(log.index()),
+        log.part(ShowCatalogue.KIND).listing(SHOW.toString()).serial(),
+        false,
+        log.clusterId(),
+        null,
+        List.of(),
+        extras,
+        null);
   }
 
   private String pass(String ticket) {

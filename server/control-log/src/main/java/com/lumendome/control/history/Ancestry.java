@@ -1,5 +1,6 @@
 package com.lumendome.control.history;
 
+import java.util.Optional;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -98,6 +99,45 @@ public final class Ancestry {
   public synchronized EntryName nameOf(long index) {
     Map.Entry<Long, Long> begun = epochsByFirst.floorEntry(index);
     return new EntryName(begun == null ? NO_EPOCH : begun.getValue(), index);
+  }
+
+  /** The last entry of each of the latest epochs, the newest first. */
+  public synchronized List<EntryName> latestEnds(int epochs) {
+    return spans.sequencedValues().reversed().stream()
+        .limit(epochs)
+        .map(span -> new EntryName(span.epoch, span.last))
+        .toList();
+  }
+
+  /** Whether that is one of this copy's entries. See {@link #sharedUpTo}. */
+  public synchronized boolean has(EntryName entry) {
+    return entry.index <= end && sharedUpTo(entry) == entry.index;
+  }
+
+  /**
+   * The first entry of this log that was certainly made no earlier than one of a parted copy.
+   *
+   * <p>A rebuild halts what ran before it, so the present generation began after all that it lacks.
+   * An earlier one may not have: the cluster may have gone to the other branch from there, and have
+   * been restored to this one. Only an epoch that both branches have is known to have ended first.
+   */
+  public synchronized Optional<EntryName> firstNoEarlierThan(EntryName lost) {
+    EpochSpan shared = spans.get(lost.epoch);
+    if (shared != null && lost.index <= shared.last) {
+      return Optional.of(lost);
+    }
+    long present = end / LogPosition.GENERATION;
+    long first = shared == null ? present : shared.last / LogPosition.GENERATION + 1;
+    for (long number = first; number <= present; number++) {
+      EpochSpan start = spans.get(epochsByFirst.get(number * LogPosition.GENERATION));
+      // One that skipped nobody may have founded a clone, beside which that epoch went on.
+      if (start != null
+          && start.skipped != null
+          && (number == present || !start.skipped.isEmpty())) {
+        return Optional.of(new EntryName(start.epoch, start.first));
+      }
+    }
+    return Optional.empty();
   }
 
   /**

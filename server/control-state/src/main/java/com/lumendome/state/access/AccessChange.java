@@ -1,5 +1,8 @@
 package com.lumendome.state.access;
 
+import org.jspecify.annotations.Nullable;
+import com.lumendome.control.history.Ancestry;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.control.Outcome;
@@ -52,8 +55,14 @@ public sealed interface AccessChange {
 
   /**
    * The words of a key's digest, and the ids that the parted copy has under it, the latest first.
+   *
+   * @param before an entry of the log that came no earlier than they did; none in format 0.7
    */
-  record LostRevocation(long word0, long word1, List<Long> ids) {
+  record LostRevocation(
+      long word0,
+      long word1,
+      List<Long> ids,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Ancestry.@Nullable EntryName before) {
     public LostRevocation {
       ids = List.copyOf(ids);
       if (ids.isEmpty()) {

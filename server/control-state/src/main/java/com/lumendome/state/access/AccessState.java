@@ -1,5 +1,6 @@
 package com.lumendome.state.access;
 
+import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
@@ -64,8 +65,11 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
   /** Only a log that was rebuilt or restored skips so many, and it may have lost its last sales. */
   private static final long REBUILT_GAP = 1L << 32;
 
-  /** Each takes under 250 bytes of a change. */
-  private static final int LOST_A_CHANGE = 1_000;
+  /** Epochs take what room a ticket's ids leave of so many words, which are 1,000 characters. */
+  public static final int WORDS_IN_TICKET = 72;
+
+  /** Each takes under 320 bytes of a change. */
+  private static final int LOST_A_CHANGE = 800;
 
   private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
 
@@ -171,7 +175,8 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
 
   /**
    * It keeps its id only if it follows this log's latest. Otherwise a ticket that names it could
-   * outlive that one, so it gets a fresh id, like a repeated revocation.
+   * outlive that one, so it gets a fresh id, like a repeated revocation. Its date spares the tickets
+   * that this log has sold since.
    */
   private void takeBack(LostRevocation lost, long index) {
     ShortDigest key = new ShortDigest(lost.word0(), lost.word1());
@@ -181,7 +186,12 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
       if (!known.isEmpty() && !ids.contains(known.getFirst())) {
         ids.addFirst(idAt(index));
       }
+      long date = revocations.date(key);
       add(key, index, ids);
+      Ancestry.EntryName before = lost.before();
+      if (before != null && state.has(Format.OF_0_8) && ancestry.has(before)) {
+        revocations.backdate(key, Math.max(date, serialAt(before.index())));
+      }
     }
   }
 
@@ -205,10 +215,13 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
   public synchronized List<Lost> missingFrom(ControlView log, long sharedUpTo) {
     AccessState present = log.part(KIND);
     List<AccessChange> changes = new ArrayList<>();
+    Function<Ancestry.EntryName, Optional<Ancestry.EntryName>> dating =
+        log.has(Format.OF_0_8) ? present.ancestry::firstNoEarlierThan : _ -> Optional.empty();
     revocations
         .keysAbove(serialAt(sharedUpTo))
         .filter(key -> !present.hasRevocation(key, revocations.id(key)))
-        .map(key -> new LostRevocation(key.word0(), key.word1(), revocations.ids(key)))
+        .map(key -> new LostRevocation(key.word0(), key.word1(), revocations.ids(key),
+                    dating.apply(ancestry.nameOf(revocations.date(key) - FIRST_SERIAL)).orElse(null)))
         .gather(Gatherers.windowFixed(LOST_A_CHANGE))
         .forEach(some -> changes.add(new LostRevocations(some)));
     changes.addAll(keys.missingFrom(present.keys));
@@ -254,10 +267,19 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
       return revocations.isFromBeforeGate(key)
           && revoked <= OldTickets.precedingSerial(this, ticket, serialOf(ticket, cluster));
     }
-    // The origin may have dropped the revocation, and a restore have brought it back.
     return ticket.cluster().equals(cluster)
         && (named.ids().contains(revocations.id(key))
-            || revoked <= Math.max(FIRST_SERIAL, sharedUpTo(named.floorEpoch(), named.floor())));
+            || revocations.date(key) <= precedingSerial(named));
+  }
+
+  /**
+   * Up to which serial this copy's entries are known to have come before the sale. The floor counts
+   * since the origin may have dropped a revocation, and a restore have brought it back.
+   */
+  private long precedingSerial(Ticket.Follows named) {
+    return named.past().stream()
+        .mapToLong(end -> sharedUpTo(end.epoch(), end.serial()))
+        .reduce(Math.max(FIRST_SERIAL, sharedUpTo(named.floorEpoch(), named.floor())), Math::max);
   }
 
   /**
@@ -281,9 +303,32 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     return ancestry;
   }
 
-  /** Of the revocations that a ticket under these keys follows, if it is sold now. */
-  public synchronized List<Long> revocationIds(List<Digest> under) {
-    return under.stream().flatMap(key -> revocations.ids(ShortDigest.of(key)).stream()).toList();
+  /**
+   * What tickets follow that are sold at this instant. No revocation comes between two of them.
+   *
+   * @param tickets the {@link RevocationKey#covering keys} of each
+   * @param alsoNamed ids that each is to name besides those of its revocations
+   */
+  public synchronized List<Ticket.Follows> followedNow(
+      List<List<Digest>> tickets, List<Long> alsoNamed) {
+    long floor = horizon.floor();
+    long floorEpoch = epochOf(floor);
+    List<Ticket.EpochEnd> past =
+        ancestry.latestEnds(WORDS_IN_TICKET / 2).stream()
+            .map(end -> new Ticket.EpochEnd(end.epoch(), serialAt(end.index())))
+            .toList();
+    List<Ticket.Follows> all = new ArrayList<>();
+    for (List<Digest> keys : tickets) {
+      List<Long> ids = new ArrayList<>();
+      keys.forEach(key -> ids.addAll(revocations.ids(ShortDigest.of(key))));
+      // Where ids were forgotten, earlier epochs tell a restored log what came before the sale.
+      int epochs = ids.size() < Revocations.MOST_IDS ? 1 : (WORDS_IN_TICKET - ids.size()) / 2;
+      ids.addAll(alsoNamed);
+      all.add(
+          new Ticket.Follows(
+              ids, floorEpoch, floor, past.stream().limit(Math.max(1, epochs)).toList()));
+    }
+    return all;
   }
 
   /**
@@ -376,7 +421,7 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
                 state.has(Format.OF_0_7) ? keys.saved() : null));
     out.writeInt(head.length);
     out.write(head);
-    revocations.writeTo(out, state.has(Format.OF_0_7));
+    revocations.writeTo(out, state);
   }
 
   @Override
@@ -397,6 +442,6 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     } else {
       keys.load(head.keys);
     }
-    revocations.readFrom(in, state.has(Format.OF_0_7));
+    revocations.readFrom(in, state);
   }
 }

@@ -1,5 +1,7 @@
 package com.lumendome.state.access;
 
+import com.lumendome.control.Format;
+import com.lumendome.control.ControlView;
 import com.lumendome.state.access.RevocationTable.ShortDigest;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -23,6 +25,9 @@ public final class Revocations {
   private RevocationTable latest = new RevocationTable();
   private RevocationTable earlier = new RevocationTable();
 
+  /** For those that were handed back: the serial as in {@code latest}, and the date for an id. */
+  private RevocationTable dates = new RevocationTable();
+
   int size() {
     return latest.size();
   }
@@ -30,6 +35,20 @@ public final class Revocations {
   /** Of the latest, or 0. */
   long serial(ShortDigest key) {
     return latest.serial(key);
+  }
+
+  /**
+   * The serial by which every revocation under the key had been made. That is the latest's own,
+   * unless it was handed back long after its time.
+   */
+  long date(ShortDigest key) {
+    long serial = serial(key);
+    return serial > 0 && dates.serial(key) == serial ? dates.id(key) : serial;
+  }
+
+  /** Sets the {@link #date} until the key's next revocation. */
+  void backdate(ShortDigest key, long date) {
+    dates.raise(key, serial(key), date);
   }
 
   boolean isFromBeforeGate(ShortDigest key) {
@@ -74,18 +93,25 @@ public final class Revocations {
   void dropUpTo(long serial) {
     latest.dropUpTo(serial);
     earlier.dropUpTo(serial);
+    dates.dropUpTo(serial);
   }
 
-  void writeTo(DataOutput out, boolean pastGate) throws IOException {
+  void writeTo(DataOutput out, ControlView state) throws IOException {
+    boolean pastGate = state.has(Format.OF_0_7);
     latest.writeTo(out, pastGate);
     if (pastGate) {
       earlier.writeTo(out, true);
     }
+    if (state.has(Format.OF_0_8)) {
+      dates.writeTo(out, true);
+    }
   }
 
-  void readFrom(DataInput in, boolean pastGate) throws IOException {
+  void readFrom(DataInput in, ControlView state) throws IOException {
+    boolean pastGate = state.has(Format.OF_0_7);
     latest = RevocationTable.readFrom(in, pastGate);
     earlier = pastGate ? RevocationTable.readFrom(in, true) : new RevocationTable();
+    dates = state.has(Format.OF_0_8) ? RevocationTable.readFrom(in, true) : new RevocationTable();
   }
 
   private static ShortDigest placeOf(ShortDigest key, int age) {

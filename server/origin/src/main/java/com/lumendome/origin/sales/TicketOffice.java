@@ -1,5 +1,6 @@
 package com.lumendome.origin.sales;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
@@ -298,32 +299,34 @@ public final class TicketOffice {
     String showingName = showing.map(Showing::name).orElse("");
     long startMs = showing.map(Showing::startMs).orElse(0L);
     Optional<Digest> twin = heldTwin.map(it -> Digest.parse(it.id()));
+    List<Ticket> unnamed =
+        IntStream.range(0, names.size())
+            .mapToObj(
+                i ->
+                    new Ticket(
+                        names.get(i),
+                        showId,
+                        keyId,
+                        clock,
+                        opens,
+                        expires,
+                        serial,
+                        showSerial,
+                        false,
+                        cluster,
+                        null,
+                        List.of(),
+                        new Ticket.Extras(places.get(i).text(), showingName, startMs, twin, terms),
+                        null))
+            .toList();
+    List<Ticket> tickets = Precedence.name(unnamed, access.log());
     List<Sold> sold =
         threads.sign(
-            names.size(),
-            i -> {
-              Ticket.Extras extras =
-                  new Ticket.Extras(places.get(i).text(), showingName, startMs, twin, terms);
-              Ticket ticket =
-                  new Ticket(
-                      names.get(i),
-                      showId,
-                      keyId,
-                      clock,
-                      opens,
-                      expires,
-                      serial,
-                      showSerial,
-                      false,
-                      cluster,
-                      null,
-                      List.of(),
-                      extras,
-                      null);
-              return new Sold(
-                  signer.issuer().sign(Precedence.name(ticket, access.log())),
-                  door.sitesFor(places.get(i), showId, opens.isAfter(now)));
-            });
+            tickets.size(),
+            i ->
+                new Sold(
+                    signer.issuer().sign(tickets.get(i)),
+                    door.sitesFor(places.get(i), showId, opens.isAfter(now))));
     issued.increment(sold.size());
     return Response.json(
         new Issued(

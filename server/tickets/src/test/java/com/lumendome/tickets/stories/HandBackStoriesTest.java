@@ -1,5 +1,9 @@
 package com.lumendome.tickets.stories;
 
+import com.lumendome.testing.KnownBug;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.provider.CsvSource;
 import static com.lumendome.control.replica.LogWorld.ALL;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -141,6 +145,72 @@ class HandBackStoriesTest {
 
     assertThat(tickets.show("s1", namesTheLostOne)).contains(Denial.Kind.TICKET);
     assertThat(tickets.show("s1", tickets.sell("ann").orElseThrow())).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s1, 0", "r3, 0", "s1, 2", "r3, 2"})
+  void aRevocationThatComesBackSparesWhatTheRestoredLogHasSold(String keeper, int lostReboots) {
+    TicketJudge.Admitted earlier = tickets.sell("ann").orElseThrow();
+    Map<String, SimulatedDisk> images = imagesWithout(keeper);
+    TicketJudge.Admitted lost = tickets.sell("ann").orElseThrow();
+    IntStream.range(0, lostReboots).forEach(_ -> reboot());
+    tickets.revoke("ann").orThrow();
+    restoreAndSkip(images);
+    TicketJudge.Admitted later = tickets.sell("ann").orElseThrow();
+
+    world.start(keeper);
+    world.assertAllHave();
+    world.lengthen();
+    world.restartOn("s2", new SimulatedDisk());
+    world.assertAllHave();
+
+    assertThat(tickets.show("s2", earlier)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s2", lost)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s2", later)).isEmpty();
+    world.finish(world.log("s2").await(tickets.revoke("ann").orThrow().index()));
+    assertThat(tickets.show("s2", later)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  void soDoesOneThatComesBackAfterAPowerCut() {
+    assertThat(laterTicketAfterAPowerCut(0)).isEmpty();
+  }
+
+  /** The next test leaves the same bytes on every disk, and there the ticket must end. */
+  @Test
+  @KnownBug(journal = "hand-back-after-second-rebuild", failsWith = "the later ticket")
+  void soDoesOneOfALostGeneration() {
+    assertThat(laterTicketAfterAPowerCut(1)).as("the later ticket").isEmpty();
+  }
+
+  @Test
+  void itEndsATicketFromAGenerationThatWasLeftAndRestoredAgain() {
+    Map<String, SimulatedDisk> first = imagesWithout("s1");
+    restoreAndSkip(first);
+    TicketJudge.Admitted earlier = tickets.sell("ann").orElseThrow();
+    Map<String, SimulatedDisk> second = imagesWithout("s1");
+    world.restartAllFrom(first);
+    tickets.revoke("ann").orThrow();
+    world.run(500);
+    world.kill("s1");
+
+    world.restartAllFrom(second);
+
+    assertThat(tickets.show("s2", earlier)).contains(Denial.Kind.TICKET);
+  }
+
+  private Optional<Denial.Kind> laterTicketAfterAPowerCut(int lostReboots) {
+    TicketJudge.Admitted earlier = tickets.sell("ann").orElseThrow();
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    IntStream.range(0, lostReboots).forEach(_ -> reboot());
+    tickets.revoke("ann").orThrow();
+    restoreAndSkip(images);
+    TicketJudge.Admitted later = tickets.sell("ann").orElseThrow();
+    world.cutPower(ALL);
+    ALL.forEach(world::start);
+    world.assertAllHave();
+    assertThat(tickets.show("s2", earlier)).contains(Denial.Kind.TICKET);
+    return tickets.show("s2", later);
   }
 
   @Test

@@ -57,7 +57,7 @@ class LostTicketStoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "3, 8"})
+  @CsvSource({"1, 1", "3, 8", "1, 9", "2, 12"})
   void revocationsInTheBackupDoNotEndItThoughLaterOnesAreLost(int kept, int lost) {
     revokeInEpochs(kept);
     Map<String, SimulatedDisk> backup = reboot();
@@ -71,6 +71,20 @@ class LostTicketStoriesTest {
     assertThat(tickets.show("s1", ticket)).isEmpty();
     revokeInEpochs(1);
     assertThat(tickets.show("s1", ticket)).contains(Denial.Kind.TICKET);
+  }
+
+  @Test
+  void norDoTheyIfAShopHasRepeatedARefundAHundredTimesSince() {
+    TicketJudge.Admitted earlier = tickets.sell("ann").orElseThrow();
+    tickets.revoke("ann").orThrow();
+    Map<String, SimulatedDisk> backup = reboot();
+    LongStream.range(0, 100).forEach(_ -> tickets.revoke("ann").orThrow());
+    TicketJudge.Admitted later = tickets.sell("ann").orElseThrow();
+
+    world.restartAllFrom(backup);
+
+    assertThat(tickets.show("s1", earlier)).contains(Denial.Kind.TICKET);
+    assertThat(tickets.show("s1", later)).isEmpty();
   }
 
   @Test

@@ -46,13 +46,13 @@ final class SimulatedTickets {
 
   /** Empty if the origin cannot read the log. */
   Optional<TicketJudge.Admitted> sell(String viewer) {
-    return sell(viewer, Ticket.Extras.NONE, Precedence::name);
+    return sell(viewer, Ticket.Extras.NONE, SimulatedTickets::name);
   }
 
   TicketJudge.Admitted sellFor(Showing showing) {
     Ticket.Extras extras =
         new Ticket.Extras("", showing.name(), showing.startMs(), Optional.empty());
-    return sell("ann", extras, Precedence::name).orElseThrow();
+    return sell("ann", extras, SimulatedTickets::name).orElseThrow();
   }
 
   /** As release 0.6.0 does. */
@@ -82,6 +82,10 @@ final class SimulatedTickets {
                     extras,
                     null))
         .orElseThrow();
+  }
+
+  private static Ticket name(Ticket ticket, ControlLog log) {
+    return Precedence.name(List.of(ticket), log).getFirst();
   }
 
   private Optional<TicketJudge.Admitted> sell(
