@@ -1,18 +1,18 @@
 package com.lumendome.state.access;
 
-import org.jspecify.annotations.Nullable;
-import com.lumendome.control.history.Ancestry;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of the control log that changes the {@link AccessState}. The names are on disks. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "is")

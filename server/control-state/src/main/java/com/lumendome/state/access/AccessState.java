@@ -1,6 +1,5 @@
 package com.lumendome.state.access;
 
-import java.util.function.Function;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
@@ -41,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -175,8 +175,8 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
 
   /**
    * It keeps its id only if it follows this log's latest. Otherwise a ticket that names it could
-   * outlive that one, so it gets a fresh id, like a repeated revocation. Its date spares the tickets
-   * that this log has sold since.
+   * outlive that one, so it gets a fresh id, like a repeated revocation. Its date spares the
+   * tickets that this log has sold since.
    */
   private void takeBack(LostRevocation lost, long index) {
     ShortDigest key = new ShortDigest(lost.word0(), lost.word1());
@@ -220,8 +220,15 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
     revocations
         .keysAbove(serialAt(sharedUpTo))
         .filter(key -> !present.hasRevocation(key, revocations.id(key)))
-        .map(key -> new LostRevocation(key.word0(), key.word1(), revocations.ids(key),
-                    dating.apply(ancestry.nameOf(revocations.date(key) - FIRST_SERIAL)).orElse(null)))
+        .map(
+            key ->
+                new LostRevocation(
+                    key.word0(),
+                    key.word1(),
+                    revocations.ids(key),
+                    dating
+                        .apply(ancestry.nameOf(revocations.date(key) - FIRST_SERIAL))
+                        .orElse(null)))
         .gather(Gatherers.windowFixed(LOST_A_CHANGE))
         .forEach(some -> changes.add(new LostRevocations(some)));
     changes.addAll(keys.missingFrom(present.keys));

@@ -1,7 +1,7 @@
 package com.lumendome.state.access;
 
-import com.lumendome.control.Format;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.state.access.RevocationTable.ShortDigest;
 import java.io.DataInput;
 import java.io.DataOutput;

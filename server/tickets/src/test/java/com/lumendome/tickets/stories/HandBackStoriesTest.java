@@ -1,9 +1,5 @@
 package com.lumendome.tickets.stories;
 
-import com.lumendome.testing.KnownBug;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.provider.CsvSource;
 import static com.lumendome.control.replica.LogWorld.ALL;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +15,7 @@ import com.lumendome.keys.Keys;
 import com.lumendome.media.Digest;
 import com.lumendome.state.catalogue.Showing;
 import com.lumendome.state.catalogue.Showings;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.tickets.Denial;
 import com.lumendome.tickets.TicketJudge;
 import java.io.IOException;
@@ -26,10 +23,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The log starts without a silent node only on the operator's word, and that loses no denial. */
