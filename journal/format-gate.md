@@ -56,3 +56,17 @@ Each began on a real 0.6.1, with the nodes on four cores.
 `ReleasedFoldersIT` opens the whole folder of a cluster that 0.2.0, 0.4.0, 0.5.0, 0.6.0 and 0.6.1 each really ran, 125 to 227 kB apiece. Tickets and certificates end, so the test sets its processes' clocks to an hour after the folder was written.
 
 Its first check of the cache was that a site fetches nothing while viewers play. On a machine with a load of 170 the site fetched 37 kB that it had on disk, as it should when its disk is slow. The test now deletes the origins' segments instead.
+
+## The second gate
+
+Release 0.8 changes erasures, revocations, the catalogue and the snapshot's form, so it needed a gate again. The first one was a boolean, asked in about 50 places, and each of those means "0.7 or later".
+
+| Option | Why or why not |
+|---|---|
+| A second boolean beside the first | Two names for one idea, and a third in the next release |
+| Read the boolean as "the newest format" | A cluster of 0.7.0 would lose publishing and map edits for no reason, and its entries would be replayed in another way |
+| **A type, `Format`, that each place names** | Chosen. A part is converted one step at a time, so a folder of 0.6.1 passes both gates in one entry |
+
+The entry that 0.7.0 wrote must go on meaning "format 2" when it is replayed, so the new gate has a name of its own. The snapshot begins as 0.7.0's does, and that release therefore stops with "from a later release" and not with a parse error.
+
+The freeze is smaller than the first: only what needs a new entry waits for `upgrade finish`.

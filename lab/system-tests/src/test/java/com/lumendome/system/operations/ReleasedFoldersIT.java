@@ -60,6 +60,35 @@ class ReleasedFoldersIT {
     open("0.6.1");
   }
 
+  @Test
+  void release070() throws Exception {
+    open("0.7.0");
+  }
+
+  @Test
+  void anUpgradeIsNotFinishedFromAnotherMapOrOlderKeys() throws Exception {
+    unpack("0.6.1");
+    Path file = folder.resolve("cluster.yaml");
+    Path laptop = Files.createDirectory(folder.resolve("laptop"));
+    PathUtils.copyDirectory(folder.resolve("keys"), laptop.resolve("keys"));
+    Files.copy(file, laptop.resolve("cluster.yaml"));
+    Files.writeString(folder.resolve("other.yaml"), "map_version: 9\n" + Files.readString(file));
+    lumen("keys rotate-tickets");
+    String[] nodes =
+        ClusterFile.read(file).members().stream().map(Member::id).toArray(String[]::new);
+    try (LiveCluster _ = new LiveCluster(folder, start("up", nodes))) {
+      await()
+          .atMost(Duration.ofMinutes(3))
+          .untilAsserted(() -> lumen("upgrade finish", "--dry-run"));
+
+      assertThat(Launched.through(clock, folder, "upgrade", "finish", "other.yaml").exitsWith(3))
+          .contains("different maps", "this cluster file");
+      assertThat(Launched.through(clock, laptop, "upgrade", "finish", "cluster.yaml").exitsWith(3))
+          .contains("the ticket key", "lacks");
+      assertThat(start("unpublish", "encore").exitsWith(3)).contains("lumen upgrade finish");
+    }
+  }
+
   /** As if {@code upgrade finish} had died right after its first entry. */
   static final class PassGate {
     private PassGate() {}
@@ -144,7 +173,7 @@ class ReleasedFoldersIT {
       lumen("status");
     }
     if (release.compareTo("0.4.0") >= 0) {
-      theBackupRestoresAllThatWasNotDeletedSince();
+      theBackupRestoresAllThatWasNotDeletedSince(release.compareTo("0.7.0") >= 0);
     }
   }
 
@@ -206,15 +235,16 @@ class ReleasedFoldersIT {
   }
 
   /** The backup has bob's trace and the show that is gone. Only the delete log knows better. */
-  private void theBackupRestoresAllThatWasNotDeletedSince() throws Exception {
+  private void theBackupRestoresAllThatWasNotDeletedSince(boolean namesEras) throws Exception {
     ClusterFile file = ClusterFile.read(folder.resolve("cluster.yaml"));
     for (String store : file.traceIds().getFirst()) {
       PathUtils.deleteDirectory(file.dataFolder(store));
     }
     try (LiveCluster _ = up()) {
       // An old backup cannot prove that it is older than the show's delete, and says so.
-      assertThat(start("traces restore", "backup").exitsWith(3))
-          .contains(text("gone.id") + " was left out");
+      assertThat(start("traces restore", "backup").exitsWith(namesEras ? 0 : 3))
+          .contains(
+              text("gone.id") + (namesEras ? " was deleted after the backup" : " was left out"));
       exportsWhatItDid("restored");
     }
   }

@@ -11,6 +11,7 @@ import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.node.ops.Supervisor;
+import com.lumendome.state.map.KnownMap;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -113,7 +114,8 @@ final class LocalOperator implements Runnable {
       logAnsweredNs = OptionalLong.of(logAnsweredNs.orElse(System.nanoTime()));
       if (!gate.isFinished()) {
         Consumer<String> out = gate.isMidUpgradeTo(Format.NEWEST) ? log : _ -> {};
-        new UpgradeRun(cluster, control, nodes, Set.of(), out).finish();
+        ClusterFile mapped = KnownMap.committed(cluster, file).orRefuse("nothing was changed");
+        new UpgradeRun(mapped, control, nodes, Set.of(), out).finish();
         out.accept("the upgrade is finished");
       }
     }

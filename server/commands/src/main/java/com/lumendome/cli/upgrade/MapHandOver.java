@@ -5,7 +5,6 @@ import com.lumendome.control.Format;
 import com.lumendome.node.NodeStatus;
 import com.lumendome.state.map.MapClient;
 import com.lumendome.state.map.MapState;
-import com.lumendome.transport.client.NodePoll;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,33 +12,33 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Past the gate a registrar's map becomes everybody's, and the files no longer count. So all must
- * agree before that, or some node's edit would be undone.
+ * The other steps reach only the nodes that this command knows, so it must go by the cluster's map.
+ * Where the log has none yet, a registrar's becomes everybody's at the gate. Then all nodes and
+ * this command must agree, or some node's edit would be undone.
  */
 final class MapHandOver implements UpgradeStep {
   @Override
   public void check(UpgradeRun upgrade) throws IOException {
     ControlView state = upgrade.log().view(MapState.KIND);
-    if (state.has(Format.OF_0_7)) {
-      return;
-    }
-    if (!MapState.in(state).firstFor().isEmpty()) {
+    MapState.Editions maps = MapState.in(state);
+    if (!state.has(Format.OF_0_7) && !maps.firstFor().isEmpty()) {
       throw new IOException(
           "the last 'lumen map apply' has not ended. Repeat it with the earlier release's command");
     }
-    Map<String, List<String>> byDigest = new TreeMap<>();
-    for (NodePoll.Answer<NodeStatus> answer :
-        NodePoll.ask(
-            upgrade.running(), id -> upgrade.nodes().get(id, NodeStatus.PATH, NodeStatus.class))) {
-      NodeStatus status = answer.value();
-      if (status == null) {
-        throw new IOException(answer.failure());
+    if (maps.general().isWhole()) {
+      if (maps.general().version() != upgrade.cluster().mapVersion()) {
+        throw new IOException("the cluster has a later map than it gave just now. Repeat this");
       }
-      byDigest.computeIfAbsent(status.map().digest(), _ -> new ArrayList<>()).add(status.id());
+      return;
+    }
+    Map<String, List<String>> byDigest = new TreeMap<>();
+    byDigest.put(upgrade.cluster().mapDigest(), new ArrayList<>(List.of("this cluster file")));
+    for (NodeStatus node : upgrade.statuses()) {
+      byDigest.computeIfAbsent(node.map().digest(), _ -> new ArrayList<>()).add(node.id());
     }
     if (byDigest.size() > 1) {
       throw new IOException(
-          "these nodes run on different maps, so copy one cluster file to all: "
+          "these have different maps, so copy the present cluster file to all: "
               + byDigest.values());
     }
   }

@@ -1,29 +1,50 @@
 package com.lumendome.cli.upgrade;
 
 import com.lumendome.keys.Keys;
+import com.lumendome.keys.KeysInUse;
+import com.lumendome.keys.TicketKeys;
 import com.lumendome.keys.Tickets;
+import com.lumendome.node.NodeStatus;
 import com.lumendome.state.access.AccessChange;
+import com.lumendome.state.access.AccessState;
 import com.lumendome.tickets.AccessClient;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Commits which ticket keys of older releases are in force, so that no key file revives another.
+ * Commits, once, which ticket keys of releases before 0.7 are in force, so that no key file revives
+ * another.
  */
 final class TicketKeysStep implements UpgradeStep {
   /** A keys folder that is out of date would end good tickets, and that cannot be undone. */
   @Override
   public void check(UpgradeRun upgrade) throws IOException {
+    AccessState log = access(upgrade);
+    if (log.keys().listsOlderKeys()) {
+      return;
+    }
     Tickets held = held(upgrade);
-    for (Map.Entry<String, String> signer :
-        new AccessClient(upgrade.cluster(), upgrade.nodes()).survey().signing().entrySet()) {
-      if (!held.hasKey(signer.getValue())) {
+    Map<String, String> keyByHolder = new TreeMap<>();
+    for (NodeStatus node : upgrade.statuses()) {
+      Optional.ofNullable(node.keys())
+          .map(KeysInUse::ticketKey)
+          .ifPresent(key -> keyByHolder.put(node.id() + " has", key));
+    }
+    new AccessClient(upgrade.cluster(), upgrade.nodes())
+        .survey()
+        .signing()
+        .forEach((origin, key) -> keyByHolder.put(origin + " signs with", key));
+    laterKey(log, held).ifPresent(key -> keyByHolder.put("The control log knows", key));
+    for (Map.Entry<String, String> holder : keyByHolder.entrySet()) {
+      if (!held.hasKey(holder.getValue())) {
         throw new IOException(
-            "%s signs with the ticket key %s, which %s lacks. Copy the present keys to whichever of the two is behind"
+            "%s the ticket key %s, which %s lacks. Copy the present keys to whichever is behind"
                 .formatted(
-                    signer.getKey(), signer.getValue(), upgrade.cluster().settings().keys()));
+                    holder.getKey(), holder.getValue(), upgrade.cluster().settings().keys()));
       }
     }
     if (!held.keysFromOlderReleases().isEmpty()) {
@@ -33,12 +54,28 @@ final class TicketKeysStep implements UpgradeStep {
     }
   }
 
+  /**
+   * A folder lacks an earlier key only if that was retired from it, but a later one if it is old.
+   */
+  static Optional<String> laterKey(AccessState log, Tickets held) {
+    return log.ticketKeyIds().stream()
+        .filter(_ -> TicketKeys.areOfOneSeries(log.ticketKeyIds()))
+        .filter(key -> held.isNewer(key) && !log.keys().isRetired(key))
+        .findAny();
+  }
+
   @Override
   public void carryOver(UpgradeRun upgrade) {
-    new AccessChange.OlderKeysInForce(held(upgrade).keysFromOlderReleases())
-        .proposeTo(upgrade.log())
-        .join()
-        .orThrow();
+    if (!access(upgrade).keys().listsOlderKeys()) {
+      new AccessChange.OlderKeysInForce(held(upgrade).keysFromOlderReleases())
+          .proposeTo(upgrade.log())
+          .join()
+          .orThrow();
+    }
+  }
+
+  private static AccessState access(UpgradeRun upgrade) {
+    return upgrade.log().view(AccessState.KIND).part(AccessState.KIND);
   }
 
   private static Tickets held(UpgradeRun upgrade) {

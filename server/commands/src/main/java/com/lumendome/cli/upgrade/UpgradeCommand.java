@@ -56,7 +56,11 @@ public final class UpgradeCommand {
         if (rollOut.isDryRun()) {
           out.println("Nothing was changed.");
         } else if (finishes) {
-          finish(cluster, Set.of(), false, out);
+          finish(
+              clusterFile.readCommitted().orRefuse("the upgrade was not finished"),
+              Set.of(),
+              false,
+              out);
         } else {
           out.printf(
               "Every node%s runs %s. Next: lumen upgrade finish%n",
@@ -91,7 +95,7 @@ public final class UpgradeCommand {
 
     @Override
     public Integer call() throws IOException {
-      ClusterFile cluster = clusterFile.read();
+      ClusterFile cluster = clusterFile.readCommitted().orRefuse("nothing was changed");
       stopped.forEach(cluster::member);
       List<String> notes = finish(cluster, stopped, dryRun, output.words());
       output.print(new Result(Node.VERSION, dryRun, notes), "");

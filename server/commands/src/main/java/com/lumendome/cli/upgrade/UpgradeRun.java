@@ -4,10 +4,14 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.node.NodeStatus;
+import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -36,9 +40,17 @@ public record UpgradeRun(
         new TraceDeletesStep());
   }
 
-  /** Every node that is not named as stopped. */
-  List<Member> running() {
-    return cluster.members().stream().filter(node -> !stopped.contains(node.id())).toList();
+  /** Of every node that is not named as stopped. It throws if one is silent. */
+  List<NodeStatus> statuses() throws IOException {
+    List<Member> running =
+        cluster.members().stream().filter(node -> !stopped.contains(node.id())).toList();
+    List<NodeStatus> statuses = new ArrayList<>();
+    for (NodePoll.Answer<NodeStatus> answer :
+        NodePoll.ask(running, id -> nodes.get(id, NodeStatus.PATH, NodeStatus.class))) {
+      statuses.add(
+          Optional.ofNullable(answer.value()).orElseThrow(() -> new IOException(answer.failure())));
+    }
+    return statuses;
   }
 
   void say(String line) {

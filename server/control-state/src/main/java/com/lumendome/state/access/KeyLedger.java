@@ -64,6 +64,11 @@ public final class KeyLedger {
             && !olderInForce.contains(keyId));
   }
 
+  /** Whether an upgrade has listed the keys of older releases that stay in force. */
+  public synchronized boolean listsOlderKeys() {
+    return olderInForce != null;
+  }
+
   /** The list only ever shrinks, so one from restored files brings no key back. */
   synchronized void keepOnlyOlder(Collection<String> ids) {
     if (olderInForce == null) {
