@@ -36,6 +36,7 @@ public interface ControlPart {
    */
   default void rebuilt(long epoch) {}
 
+  /** The log waits for this, so whatever can be large goes through {@link StateImage}. */
   void save(DataOutput out) throws IOException;
 
   /** Called once, on an empty part that nobody reads yet, with what {@link #save} wrote. */

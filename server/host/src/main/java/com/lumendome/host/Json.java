@@ -1,5 +1,8 @@
 package com.lumendome.host;
 
+import tools.jackson.core.exc.JacksonIOException;
+import java.io.OutputStream;
+import java.io.DataOutputStream;
 import com.lumendome.media.BadInputException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -123,11 +126,19 @@ public final class Json {
     return type == String.class ? "a text" : "another kind of value";
   }
 
-  /** Writes its length first, so that other data may follow. */
+  /**
+   * Writes its length first, so that other data may follow. The JSON is made twice, first to count
+   * it, and so is never in memory as a whole.
+   */
   public static void save(Object value, DataOutput out) throws IOException {
-    byte[] json = write(value);
-    out.writeInt(json.length);
-    out.write(json);
+    DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
+    MAPPER.writeValue((OutputStream) counter, value);
+    out.writeInt(counter.size());
+    try {
+      MAPPER.writeValue(out, value);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
   }
 
   /** Reads what {@link #save} wrote. */

@@ -1,5 +1,9 @@
 package com.lumendome.control.client;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Callable;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
@@ -31,6 +35,8 @@ public abstract class ThreadHost implements LogHost, AutoCloseable {
 
   private final ScheduledExecutorService thread = Background.timer("control-log");
   private final ScheduledExecutorService diskThread = Background.timer("control-disk");
+  private final ExecutorService longWork =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("control-snapshot").daemon().factory());
   private final Random random = new SecureRandom();
   private final Supplier<ClusterFile> cluster;
 
@@ -84,6 +90,20 @@ public abstract class ThreadHost implements LogHost, AutoCloseable {
     return onThread(done, result -> result);
   }
 
+  @Override
+  public <T> CompletableFuture<T> aside(Callable<T> work) {
+    CompletableFuture<T> done = new CompletableFuture<>();
+    longWork.execute(
+        () -> {
+          try {
+            done.complete(work.call());
+          } catch (Exception e) {
+            done.completeExceptionally(e);
+          }
+        });
+    return onThread(done, result -> result);
+  }
+
   private <T, R> CompletableFuture<R> onThread(CompletableFuture<T> from, Function<T, R> read) {
     CompletableFuture<R> result = new CompletableFuture<>();
     from.thenApplyAsync(read, task -> after(0, task))
@@ -133,6 +153,7 @@ public abstract class ThreadHost implements LogHost, AutoCloseable {
     try {
       thread.shutdownNow();
       thread.awaitTermination(CLOSING_S, TimeUnit.SECONDS);
+      longWork.shutdown();
       diskThread.shutdown();
       diskThread.awaitTermination(CLOSING_S, TimeUnit.SECONDS);
     } catch (InterruptedException e) {

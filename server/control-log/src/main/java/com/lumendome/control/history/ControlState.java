@@ -1,5 +1,8 @@
 package com.lumendome.control.history;
 
+import com.lumendome.control.StateImage;
+import java.io.DataOutput;
+import java.io.BufferedInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.control.ControlPart;
@@ -71,9 +74,9 @@ public final class ControlState implements ControlView {
     parts = new PartSet(kinds, this);
     at = snapshot.at();
     members = snapshot.members();
-    if (snapshot.bytes().length > 0) {
+    if (snapshot.bytes().length() > 0) {
       try {
-        load(new DataInputStream(new ByteArrayInputStream(snapshot.bytes())));
+        load(new DataInputStream(new BufferedInputStream(snapshot.bytes().from(0))));
       } catch (IOException e) {
         throw new UncheckedIOException("a snapshot of the control log cannot be read", e);
       }
@@ -206,32 +209,37 @@ public final class ControlState implements ControlView {
     }
   }
 
+  /** Written at once, and on the heap. */
   public LogSnapshot snapshot() {
-    return snapshot(recent, _ -> true);
+    return freeze().writeTo(SnapshotBytes.Writer.onHeap());
   }
 
-  /** A snapshot of these parts alone, for a command to read. */
-  public LogSnapshot excerpt(List<String> names) {
-    return snapshot(Map.of(), names::contains);
+  /** Takes a moment, however large the state is. */
+  public LogSnapshot.Unwritten freeze() {
+    return freeze(recent, _ -> true);
   }
 
-  private LogSnapshot snapshot(Map<Long, Applied> results, Predicate<String> wanted) {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (DataOutputStream out = new DataOutputStream(new BufferedOutputStream(bytes))) {
-      out.writeLong(forgottenUpTo);
-      out.writeInt(results.size());
-      for (Map.Entry<Long, Applied> each : results.entrySet()) {
-        out.writeLong(each.getKey());
-        out.writeLong(each.getValue().index());
-        out.writeBoolean(each.getValue().refused());
-        out.writeInt(each.getValue().result().length);
-        out.write(each.getValue().result());
-      }
-      parts.save(out, wanted);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  /** These parts alone, for a command to read. */
+  public LogSnapshot.Unwritten excerpt(List<String> names) {
+    return freeze(Map.of(), names::contains);
+  }
+
+  private LogSnapshot.Unwritten freeze(Map<Long, Applied> results, Predicate<String> wanted) {
+    return new LogSnapshot.Unwritten(at, members, StateImage.of(out -> save(out, results, wanted)));
+  }
+
+  private void save(DataOutput out, Map<Long, Applied> results, Predicate<String> wanted)
+      throws IOException {
+    out.writeLong(forgottenUpTo);
+    out.writeInt(results.size());
+    for (Map.Entry<Long, Applied> each : results.entrySet()) {
+      out.writeLong(each.getKey());
+      out.writeLong(each.getValue().index());
+      out.writeBoolean(each.getValue().refused());
+      out.writeInt(each.getValue().result().length);
+      out.write(each.getValue().result());
     }
-    return new LogSnapshot(at, members, bytes.toByteArray());
+    parts.save(out, wanted);
   }
 
   private void load(DataInputStream in) throws IOException {

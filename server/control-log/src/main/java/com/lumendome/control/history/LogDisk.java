@@ -16,6 +16,9 @@ public interface LogDisk {
   /** What cannot be read counts as lost. */
   Found load();
 
+  /** Where to put a snapshot that a later {@link #rewrite} may name. Any thread may call this. */
+  SnapshotBytes.Writer newSnapshot(LogPosition at, List<String> members);
+
   /** Replaces all, in one step. It comes before any other write, and again after a failed one. */
   void rewrite(LogHistory history, int term) throws IOException;
 

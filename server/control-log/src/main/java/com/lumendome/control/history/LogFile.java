@@ -1,5 +1,11 @@
 package com.lumendome.control.history;
 
+import java.io.OutputStream;
+import org.apache.commons.io.input.BoundedInputStream;
+import java.util.zip.CheckedInputStream;
+import java.io.UncheckedIOException;
+import java.io.InputStream;
+import com.lumendome.control.StateImage;
 import com.lumendome.config.DataFolder;
 import com.lumendome.control.history.upgrade.OldWitness;
 import com.lumendome.host.files.AtomicFiles;
@@ -55,14 +61,14 @@ public final class LogFile implements LogDisk, AutoCloseable {
   private static final byte TERM = 3;
   private static final byte SEAL = 4;
 
-  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
+  /** Far more than any but a snapshot has. A damaged length must not fill the heap. */
+  private static final int MOST_RECORD_BYTES = 16 << 20;
 
-  private interface Body {
-    void writeTo(DataOutput out) throws IOException;
-  }
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
 
   private final Path file;
   private final String owner;
+  private final SnapshotDrafts drafts;
   private final Function<Path, RestartWitness> witnesses;
   private @Nullable RestartWitness witness;
   private volatile @Nullable FileChannel channel;
@@ -84,6 +90,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   LogFile(Path folder, String owner, Function<Path, RestartWitness> witnesses) {
     file = fileIn(folder);
+    drafts = new SnapshotDrafts(folder);
     this.owner = owner;
     this.witnesses = witnesses;
   }
@@ -99,7 +106,11 @@ public final class LogFile implements LogDisk, AutoCloseable {
       lock =
           FileChannel.open(
               folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-      return DataFolder.tryLock(lock);
+      if (!DataFolder.tryLock(lock)) {
+        return false;
+      }
+      drafts.deleteLeftovers();
+      return true;
     } catch (IOException e) {
       LOG.debug("cannot lock {}", file, e);
       return true;
@@ -124,12 +135,11 @@ public final class LogFile implements LogDisk, AutoCloseable {
       for (long left = Files.size(file); left > 0; ) {
         int length = in.readInt();
         int crc = in.readInt();
-        left -= 2L * Integer.BYTES + length;
-        byte[] record = exactly(in, length < 0 || left < 0 ? 0 : length);
-        if (record.length == 0 || crc != crcOf(record)) {
-          throw new IOException("a record is damaged");
+        left -= (long) SnapshotFile.FRAME_BYTES + length;
+        if (length <= 0 || left < 0) {
+          throw damage();
         }
-        take(new DataInputStream(new ByteArrayInputStream(record)));
+        read(in, length, crc);
       }
       sure = isWitnessed();
     } catch (NoSuchFileException empty) {
@@ -167,20 +177,44 @@ public final class LogFile implements LogDisk, AutoCloseable {
     return new Mark(mark.series() ^ owner.hashCode(), mark.count());
   }
 
-  /** Unlike {@code readNBytes}, it does not hold a large snapshot twice. */
-  private static byte[] exactly(DataInputStream in, int length) throws IOException {
-    byte[] bytes = new byte[length];
-    in.readFully(bytes);
-    return bytes;
+  private static IOException damage() {
+    return new IOException("a record is damaged");
+  }
+
+  private void read(DataInputStream in, int length, int crc) throws IOException {
+    in.mark(1);
+    boolean isSnapshot = in.readByte() == SNAPSHOT;
+    in.reset();
+    if (isSnapshot) {
+      readSnapshot(
+          BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get(), crc);
+      return;
+    }
+    byte[] record = in.readNBytes(Math.min(length, MOST_RECORD_BYTES));
+    if (record.length < length || crc != SnapshotBytes.crcOf(record)) {
+      throw damage();
+    }
+    take(new DataInputStream(new ByteArrayInputStream(record)));
+  }
+
+  private void readSnapshot(InputStream record, int crc) throws IOException {
+    CRC32C found = new CRC32C();
+    DataInputStream in = new DataInputStream(new CheckedInputStream(record, found));
+    in.readByte();
+    LogPosition at = new LogPosition(in.readUTF(), in.readInt(), in.readLong(), in.readLong());
+    List<String> members = in.readUTF().lines().toList();
+    SnapshotFile whole = SnapshotFile.found(file, headOf(at, members));
+    drafts.becomeLog(whole);
+    SnapshotBytes.Writer state = new SnapshotBytes.Writer(whole);
+    in.transferTo(state);
+    if (crc != (int) found.getValue()) {
+      throw damage();
+    }
+    loaded = new LogHistory(new LogSnapshot(at, members, state.finish()));
   }
 
   private void take(DataInputStream in) throws IOException {
     switch (in.readByte()) {
-      case SNAPSHOT -> {
-        LogPosition at = new LogPosition(in.readUTF(), in.readInt(), in.readLong(), in.readLong());
-        List<String> members = in.readUTF().lines().toList();
-        loaded = new LogHistory(new LogSnapshot(at, members, exactly(in, in.available())));
-      }
       case ENTRY ->
           loaded.put(
               new LoggedChange(
@@ -198,36 +232,64 @@ public final class LogFile implements LogDisk, AutoCloseable {
   }
 
   @Override
-  public void rewrite(LogHistory history, int term) throws IOException {
-    IOUtils.close(channel);
-    Path folder = AtomicFiles.createFolders(AtomicFiles.folderOf(file));
-    Path draft = folder.resolve("log.draft");
-    channel =
-        FileChannel.open(
-            draft,
-            Set.of(
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.TRUNCATE_EXISTING),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    LogSnapshot snapshot = history.snapshot();
-    write(
+  public SnapshotBytes.Writer newSnapshot(LogPosition at, List<String> members) {
+    return new SnapshotBytes.Writer(drafts.next(headOf(at, members)));
+  }
+
+  private static byte[] headOf(LogPosition at, List<String> members) {
+    return recordOf(
         SNAPSHOT,
         out -> {
-          out.writeUTF(snapshot.at().cluster());
-          out.writeInt(snapshot.at().term());
-          out.writeLong(snapshot.at().index());
-          out.writeLong(snapshot.at().id());
-          out.writeUTF(String.join("\n", snapshot.members()));
-          out.write(snapshot.bytes());
+          out.writeUTF(at.cluster());
+          out.writeInt(at.term());
+          out.writeLong(at.index());
+          out.writeLong(at.id());
+          out.writeUTF(String.join("\n", members));
         });
-    append(history.entries());
-    appendTerm(term);
-    force();
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-    AtomicFiles.sync(folder);
+  }
+
+  @Override
+  public void rewrite(LogHistory history, int term) throws IOException {
+    SnapshotFile draft = draftOf(history.snapshot());
+    channel = draft.channel();
+    try {
+      append(history.entries());
+      appendTerm(term);
+      force();
+      Files.move(draft.path(), file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      if (history.snapshot().bytes().isOnHeap()) {
+        drafts.giveUp(draft);
+      }
+      throw e;
+    }
+    drafts.becomeLog(draft);
+    AtomicFiles.sync(AtomicFiles.folderOf(file));
     written = true;
     tellWitness();
+  }
+
+  /** The one in which the snapshot was written, if that is still unused, or else a copy. */
+  private SnapshotFile draftOf(LogSnapshot snapshot) throws IOException {
+    SnapshotFile own = snapshot.bytes().file();
+    if (own != null) {
+      drafts.use(own);
+      if (own.claim()) {
+        return own;
+      }
+    }
+    SnapshotFile copy = drafts.next(headOf(snapshot.at(), snapshot.members()));
+    try {
+      snapshot.bytes().moveTo(copy);
+    } catch (IOException e) {
+      drafts.giveUp(copy);
+      throw e;
+    }
+    if (own != null) {
+      drafts.giveUp(own);
+    }
+    copy.claim();
+    return copy;
   }
 
   @Override
@@ -279,7 +341,8 @@ public final class LogFile implements LogDisk, AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    IOUtils.close(channel, lock);
+    drafts.close();
+    IOUtils.close(lock);
   }
 
   /** A file that is open takes writes even after it has been deleted. */
@@ -310,23 +373,25 @@ public final class LogFile implements LogDisk, AutoCloseable {
     }
   }
 
-  private void write(byte kind, Body body) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    bytes.write(kind);
-    body.writeTo(new DataOutputStream(bytes));
-    byte[] record = bytes.toByteArray();
+  private void write(byte kind, StateImage.Section body) throws IOException {
+    byte[] record = recordOf(kind, body);
     DataOutputStream out =
         new DataOutputStream(
             new BufferedOutputStream(Channels.newOutputStream(Objects.requireNonNull(channel))));
     out.writeInt(record.length);
-    out.writeInt(crcOf(record));
+    out.writeInt(SnapshotBytes.crcOf(record));
     out.write(record);
     out.flush();
   }
 
-  private static int crcOf(byte[] bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes);
-    return (int) crc.getValue();
+  private static byte[] recordOf(byte kind, StateImage.Section body) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.write(kind);
+    try {
+      body.writeTo(new DataOutputStream(bytes));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 }

@@ -54,6 +54,7 @@ public final class LogFollower extends LogReplica {
   private final Supplier<List<String>> relays;
   private final LogFeed feed;
   private final LogSaver saver;
+  private final Compactor compactor;
   private final long startedMs;
   private final HandBack handBack;
   private LogHistory history;
@@ -92,7 +93,8 @@ public final class LogFollower extends LogReplica {
     startedMs = host.nowMs();
     heardLeaderMs = startedMs;
     saver = new LogSaver(host, disk, () -> history);
-    feed = new LogFeed(host, () -> history.snapshot(), this::page);
+    compactor = new Compactor(host, disk);
+    feed = new LogFeed(host, disk, () -> history.snapshot(), this::page);
     handBack = new HandBack(self, kinds, caller, feed);
     host.serve(
         LogCall.STANDING,
@@ -290,23 +292,27 @@ public final class LogFollower extends LogReplica {
     if (!downloading && !unfetched.contains(source)) {
       downloading = true;
       feed.download(source, page)
+          .thenCompose(snapshot -> load(source, snapshot))
           .whenComplete(
-              (snapshot, failure) -> {
+              (_, failure) -> {
                 downloading = false;
-                if (failure == null) {
-                  Background.guarded(() -> install(source, snapshot)).run();
-                } else {
+                if (failure != null) {
                   unfetched.add(source);
                 }
               });
     }
   }
 
-  private void install(String source, LogSnapshot snapshot) {
+  /** A large state takes seconds to build, and this copy stays in use meanwhile. */
+  private CompletableFuture<?> load(String source, LogSnapshot snapshot) {
+    return host.aside(() -> new ControlState(kinds, snapshot))
+        .thenAccept(next -> Background.guarded(() -> install(source, snapshot, next)).run());
+  }
+
+  private void install(String source, LogSnapshot snapshot, ControlState next) {
     if (snapshot.at().index() <= index() || snapshot.at().isForeignTo(state.at())) {
       return;
     }
-    ControlState next = new ControlState(kinds, snapshot);
     if (next.ancestry().mayReplace(state.lastEntry())) {
       replaceWith(new LogHistory(snapshot), next);
     } else {
@@ -361,8 +367,22 @@ public final class LogFollower extends LogReplica {
       previousId = entry.change().id();
     }
     changed();
-    if (state.isDueToBeSaved(history)) {
-      history.compact(state.snapshot());
+  }
+
+  private void compactIfDue() {
+    LogHistory own = history;
+    if (state.isDueToBeSaved(own)) {
+      compactor.begin(
+          state,
+          snapshot -> {
+            boolean wanted = own.equals(history);
+            if (wanted) {
+              own.compact(snapshot);
+              saver.save();
+            }
+            compactIfDue();
+            return wanted;
+          });
     }
   }
 
@@ -371,6 +391,7 @@ public final class LogFollower extends LogReplica {
     super.changed();
     feed.wake();
     host.after(0, saver::save);
+    compactIfDue();
   }
 
   private FeedPage page(LogCall.Feed asked) {

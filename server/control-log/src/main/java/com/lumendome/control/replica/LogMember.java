@@ -1,5 +1,7 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.history.LoggedChange;
+import com.lumendome.control.wire.LogExcerpt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -62,6 +64,7 @@ public final class LogMember extends LogReplica {
 
   private final LogDisk disk;
   private final RaftStorage storage;
+  private final Compactor compactor;
   private final LogFeed feed;
   private final LogRebuild rebuild;
   private final HandBack handBack;
@@ -97,14 +100,15 @@ public final class LogMember extends LogReplica {
     super(self, host, kinds, new ControlState(kinds, found.history().snapshot()));
     this.disk = disk;
     storage = new RaftStorage(disk, found.history(), found.term());
+    compactor = new Compactor(host, disk);
     sure = found.sure();
     logExists = !standing().unused();
     leaderLostMs = host.nowMs();
-    feed = new LogFeed(host, () -> storage.history().snapshot(), this::page);
+    feed = new LogFeed(host, disk, () -> storage.history().snapshot(), this::page);
     host.serve(LogCall.STANDING, _ -> completedFuture(standing()));
     host.serve(LogCall.RAFT, letter -> completedFuture(receive(letter)));
     host.serve(LogCall.READ, this::serveRead);
-    host.serve(LogCall.VIEW, asked -> read().thenApply(_ -> state.excerpt(asked.parts())));
+    host.serve(LogCall.VIEW, this::serveView);
     host.serve(LogCall.PROPOSE, this::serveProposal);
     handBack = new HandBack(self, kinds, caller, feed);
     strays = new Strays(host);
@@ -190,6 +194,12 @@ public final class LogMember extends LogReplica {
 
   private CompletableFuture<LogPosition> serveRead(LogCall.Read asked) {
     return atLeader(RaftVoter::read, LogCall.READ, new LogCall.Read(0), asked.hops());
+  }
+
+  private CompletableFuture<LogExcerpt> serveView(LogCall.View asked) {
+    return read()
+        .thenApply(_ -> state.excerpt(asked.parts()))
+        .thenCompose(parts -> host.aside(() -> LogExcerpt.of(parts)));
   }
 
   private CompletableFuture<ControlState.Applied> serveProposal(LogCall.Propose asked) {
@@ -296,6 +306,7 @@ public final class LogMember extends LogReplica {
   }
 
   private void diskFailed(Throwable failure) {
+    storage.distrustDisk();
     diskFailure = Causes.describe(failure);
     waitsBecause = "it cannot write to its disk";
     joinAfter(LogHealth.QUIET_MS);
@@ -431,7 +442,8 @@ public final class LogMember extends LogReplica {
       giveUpProof();
       throw new LogUnavailableException("it has run on another disk since it left this one");
     }
-    LogCensus losers = peers.losersTo(next.ancestry().after(history.entries()));
+    List<LoggedChange> unapplied = history.between(next.index(), history.last().index());
+    LogCensus losers = peers.losersTo(next.ancestry().after(unapplied));
     if (losers.count() > 0) {
       parted = true;
       throw new LogUnavailableException(LogRebuild.parted(losers.names(), source));
@@ -451,13 +463,11 @@ public final class LogMember extends LogReplica {
     return feed.copy(node, storage.history().copy(), goal, true);
   }
 
-  /** Returns the state at the history's snapshot, since the library applies all that follows it. */
+  /** Returns the state from which the library applies the rest of this history. */
   private ControlState prepare(LogHistory history) {
-    if (history.has(state.at()) && index() > history.snapshot().at().index()) {
-      history.compact(state.snapshot());
-    }
     LogSnapshot snapshot = history.snapshot();
-    return state.at().equals(snapshot.at()) ? state : new ControlState(kinds, snapshot);
+    boolean onIt = index() > snapshot.at().index() && history.has(state.at());
+    return onIt || state.at().equals(snapshot.at()) ? state : new ControlState(kinds, snapshot);
   }
 
   /** Begins to vote with this log, and is sure of its disk from then on. */
@@ -486,7 +496,7 @@ public final class LogMember extends LogReplica {
     parted = false;
     hasVoted = true;
     haltedFor = null;
-    voter = new RaftVoter(self, host, storage, state, this::afterStep, this::diskFailed);
+    voter = new RaftVoter(self, host, storage, compactor, state, this::afterStep, this::diskFailed);
     rejoinUnlessLed();
     return self;
   }

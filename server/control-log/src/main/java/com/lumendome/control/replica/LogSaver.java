@@ -40,7 +40,7 @@ final class LogSaver {
     LogHistory now = history.get();
     LogPosition start = now.snapshot().at();
     LogPosition last = now.last();
-    if (busy || last.equals(saved)) {
+    if (busy || (last.equals(saved) && (base == null || start.equals(base)))) {
       return;
     }
     busy = true;

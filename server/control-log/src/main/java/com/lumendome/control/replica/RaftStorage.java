@@ -30,6 +30,10 @@ final class RaftStorage implements RaftStore {
   private final LogDisk disk;
   private LogHistory history;
   private int term;
+
+  /** Whether the disk has just this history, and takes appends. */
+  private boolean onDisk;
+
   private IOException lastFailure = new IOException("the Raft library has stopped");
 
   RaftStorage(LogDisk disk, LogHistory history, int term) {
@@ -46,11 +50,26 @@ final class RaftStorage implements RaftStore {
     return term;
   }
 
-  /** Only while the library does not run. */
+  /** Only while the library does not run. A log that has only grown costs no new snapshot. */
   void replace(LogHistory other, int leastTerm) throws IOException {
     term = Math.max(term, Math.max(leastTerm, other.last().term()));
-    disk.rewrite(other, term);
+    boolean grown =
+        onDisk && other.snapshot().equals(history.snapshot()) && other.has(history.last());
+    onDisk = false;
+    if (grown) {
+      disk.append(other.between(history.last().index(), other.last().index()));
+      disk.appendTerm(term);
+      disk.sync();
+    } else {
+      disk.rewrite(other, term);
+    }
     history = other;
+    onDisk = true;
+  }
+
+  /** The disk has failed, so only a rewrite can be trusted. */
+  void distrustDisk() {
+    onDisk = false;
   }
 
   void compact(LogSnapshot snapshot) throws IOException {
@@ -72,7 +91,8 @@ final class RaftStorage implements RaftStore {
     }
   }
 
-  RestoredRaftState restored(String self, List<String> members) {
+  /** The library takes all up to {@code at} for its snapshot, and applies what follows. */
+  RestoredRaftState restored(String self, List<String> members, LogPosition at) {
     RaftModelFactory models = RaftLetter.MODELS;
     RaftEndpoint own = new RaftLetter.Peer(self);
     List<RaftEndpoint> all = members.stream().<RaftEndpoint>map(RaftLetter.Peer::new).toList();
@@ -83,7 +103,6 @@ final class RaftStorage implements RaftStore {
             .setMembers(all)
             .setVotingMembers(all)
             .build();
-    LogPosition at = history.snapshot().at();
     SnapshotChunk chunk =
         models
             .createSnapshotChunkBuilder()
@@ -111,7 +130,9 @@ final class RaftStorage implements RaftStore {
         group,
         models.createRaftTermPersistentStateBuilder().setTerm(term).setVotedFor(own).build(),
         at.index() == 0 ? null : snapshot,
-        history.entries().stream().map(RaftLetter::toModel).toList());
+        history.between(at.index(), history.last().index()).stream()
+            .map(RaftLetter::toStoredModel)
+            .toList());
   }
 
   @Override
@@ -125,7 +146,7 @@ final class RaftStorage implements RaftStore {
 
   @Override
   public void persistLogEntries(List<LogEntry> entries) throws IOException {
-    List<LoggedChange> own = entries.stream().map(RaftLetter::fromModel).toList();
+    List<LoggedChange> own = entries.stream().map(RaftLetter::takeFromModel).toList();
     own.forEach(history::put);
     write(() -> disk.append(own));
   }

@@ -1,5 +1,6 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.control.history.ControlState;
 import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogChange;
@@ -57,6 +58,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   private final LogHost host;
   private final RaftStorage storage;
+  private final Compactor compactor;
+  private final LogPosition start;
   private final Runnable afterStep;
   private final Consumer<Throwable> onDiskFailure;
   private final ControlState state;
@@ -67,16 +70,19 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private boolean stopped;
   private long changesWaitUntilMs = Long.MIN_VALUE;
 
-  /** {@code state} is at the snapshot of {@code storage}. */
+  /** {@code state} is at the snapshot of {@code storage}, or at one of its entries. */
   RaftVoter(
       String self,
       LogHost host,
       RaftStorage storage,
+      Compactor compactor,
       ControlState state,
       Runnable afterStep,
       Consumer<Throwable> onDiskFailure) {
     this.host = host;
     this.storage = storage;
+    this.compactor = compactor;
+    start = state.at();
     this.afterStep = afterStep;
     this.onDiskFailure = onDiskFailure;
     this.state = state;
@@ -86,7 +92,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     node =
         RaftNode.newBuilder()
             .setGroupId(RaftLetter.GROUP)
-            .setRestoredState(storage.restored(self, host.members()))
+            .setRestoredState(storage.restored(self, host.members(), start))
             .setConfig(
                 RaftConfig.newBuilder()
                     .setLeaderHeartbeatPeriodSecs(HEARTBEAT_MS * SPEED_UP / 1_000)
@@ -120,7 +126,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   }
 
   void receive(RaftLetter letter) {
-    node.handle(letter.message());
+    node.handle(letter.message(start));
   }
 
   CompletableFuture<LogPosition> read() {
@@ -147,7 +153,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
    */
   private CompletableFuture<ControlState.Applied> replicate(LogChange change) {
     if (host.nowMs() >= changesWaitUntilMs) {
-      return node.<ControlState.Applied>replicate(change).thenApply(Ordered::getResult);
+      return node.<ControlState.Applied>replicate(new RaftLetter.Parcel(change)).thenApply(Ordered::getResult);
     }
     return host.delay(changesWaitUntilMs - host.nowMs()).thenCompose(_ -> replicate(change));
   }
@@ -191,12 +197,20 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     }
     afterStep.run();
     if (!stopped && isDueForCompaction()) {
-      try {
-        storage.compact(state.snapshot());
-      } catch (IOException e) {
-        onDiskFailure.accept(e);
-      }
+      compactor.begin(state, this::compact);
     }
+  }
+
+  private boolean compact(LogSnapshot snapshot) {
+    if (stopped) {
+      return false;
+    }
+    try {
+      storage.compact(snapshot);
+    } catch (IOException e) {
+      onDiskFailure.accept(e);
+    }
+    return true;
   }
 
   private boolean isDueForCompaction() {
@@ -208,7 +222,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     RaftLetter letter =
-        RaftLetter.of(message, storage.history().snapshot().at(), generation.epoch());
+        RaftLetter.of(message, storage.history(), generation.epoch());
     String member = target.getId().toString();
     host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
         .thenRun(() -> reachedMs.put(member, host.nowMs()));
@@ -238,6 +252,6 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   @Override
   public Object getNewTermOperation() {
-    return LogChange.newTerm(host.random().nextLong(), host.members());
+    return new RaftLetter.Parcel(LogChange.newTerm(host.random().nextLong(), host.members()));
   }
 }

@@ -38,7 +38,7 @@ public record FeedPage(
     Fit fit;
     if (after.isForeignTo(snapshot.at())) {
       fit = Fit.FOREIGN;
-    } else if (after.index() < snapshot.at().index()) {
+    } else if (after.index() < snapshot.at().index() && !history.has(after)) {
       fit = Fit.BEHIND;
     } else if (after.index() > end) {
       fit = Fit.AHEAD;
@@ -52,7 +52,7 @@ public record FeedPage(
         entries,
         snapshot.at(),
         snapshot.members(),
-        snapshot.bytes().length,
+        snapshot.bytes().length(),
         end,
         via,
         vouches);

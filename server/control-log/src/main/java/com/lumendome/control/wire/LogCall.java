@@ -65,8 +65,8 @@ public record LogCall<Q, A>(String name, Access access, Class<Q> question, Class
       new LogCall<>("propose", Access.NODE_OR_OPERATOR, Propose.class, ControlState.Applied.class);
   public static final LogCall<Feed, FeedPage> FEED =
       new LogCall<>("feed", Access.NODE, Feed.class, FeedPage.class);
-  public static final LogCall<View, LogSnapshot> VIEW =
-      new LogCall<>("view", Access.NODE_OR_OPERATOR, View.class, LogSnapshot.class);
+  public static final LogCall<View, LogExcerpt> VIEW =
+      new LogCall<>("view", Access.NODE_OR_OPERATOR, View.class, LogExcerpt.class);
   public static final LogCall<Piece, byte[]> PIECE =
       new LogCall<>("piece", Access.NODE, Piece.class, byte[].class);
   public static final LogCall<Boolean, LogStanding> STANDING =

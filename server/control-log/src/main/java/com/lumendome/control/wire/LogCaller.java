@@ -64,9 +64,9 @@ public final class LogCaller {
 
   /** These parts as a member has them after a linearizable read, for a caller with no copy. */
   public CompletableFuture<LogSnapshot> view(List<String> parts) {
-    CompletableFuture<LogSnapshot> answer = new CompletableFuture<>();
+    CompletableFuture<LogExcerpt> answer = new CompletableFuture<>();
     askAround(LogCall.VIEW, new LogCall.View(parts), readMs, answer);
-    return answer;
+    return answer.thenApply(LogExcerpt::snapshot);
   }
 
   /**

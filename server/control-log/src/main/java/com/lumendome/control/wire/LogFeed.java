@@ -1,5 +1,7 @@
 package com.lumendome.control.wire;
 
+import com.lumendome.control.history.SnapshotBytes;
+import com.lumendome.control.history.LogDisk;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -27,12 +29,14 @@ public final class LogFeed {
   private record Held(LogCall.Feed asked, CompletableFuture<FeedPage> answer) {}
 
   private final LogHost host;
+  private final LogDisk disk;
   private final Function<LogCall.Feed, FeedPage> pages;
   private final Set<Held> held = new LinkedHashSet<>();
 
   public LogFeed(
-      LogHost host, Supplier<LogSnapshot> snapshot, Function<LogCall.Feed, FeedPage> pages) {
+      LogHost host, LogDisk disk, Supplier<LogSnapshot> snapshot, Function<LogCall.Feed, FeedPage> pages) {
     this.host = host;
+    this.disk = disk;
     this.pages = pages;
     host.serve(LogCall.FEED, this::answer);
     host.serve(LogCall.PIECE, asked -> piece(snapshot.get(), asked));
@@ -66,11 +70,11 @@ public final class LogFeed {
     return answer;
   }
 
-  private static CompletableFuture<byte[]> piece(LogSnapshot snapshot, LogCall.Piece asked) {
-    byte[] all = snapshot.bytes();
+  private CompletableFuture<byte[]> piece(LogSnapshot snapshot, LogCall.Piece asked) {
+    SnapshotBytes all = snapshot.bytes();
     int from = asked.offset();
-    return snapshot.at().index() == asked.snapshotIndex() && from >= 0 && from < all.length
-        ? completedFuture(Arrays.copyOfRange(all, from, Math.min(all.length, from + PIECE_BYTES)))
+    return snapshot.at().index() == asked.snapshotIndex() && from >= 0 && from < all.length()
+        ? host.aside(() -> all.from(from).readNBytes(PIECE_BYTES))
         : failedFuture(new LogUnavailableException("it has another snapshot by now"));
   }
 
@@ -80,16 +84,32 @@ public final class LogFeed {
 
   /** Fetches the snapshot that a page names. */
   public CompletableFuture<LogSnapshot> download(String source, FeedPage page) {
-    byte[] bytes = new byte[page.snapshotBytes()];
-    return fill(source, page.snapshot().index(), ByteBuffer.wrap(bytes))
-        .thenApply(_ -> new LogSnapshot(page.snapshot(), page.members(), bytes));
+    SnapshotBytes.Writer writer = disk.newSnapshot(page.snapshot(), page.members());
+    return fill(source, page, writer)
+        .thenApply(bytes -> new LogSnapshot(page.snapshot(), page.members(), bytes))
+        .whenComplete(
+            (_, failure) -> {
+              if (failure != null) {
+                writer.abandon();
+              }
+            });
   }
 
-  private CompletableFuture<ByteBuffer> fill(String source, long index, ByteBuffer into) {
-    return into.hasRemaining()
-        ? host.ask(source, LogCall.PIECE, new LogCall.Piece(index, into.position()), 3 * SILENCE_MS)
-            .thenCompose(piece -> fill(source, index, into.put(piece)))
-        : completedFuture(into);
+  private CompletableFuture<SnapshotBytes> fill(
+      String source, FeedPage page, SnapshotBytes.Writer into) {
+    if (into.length() >= page.snapshotBytes()) {
+      return host.aside(into::finish);
+    }
+    LogCall.Piece next = new LogCall.Piece(page.snapshot().index(), into.length());
+    return host.ask(source, LogCall.PIECE, next, 3 * SILENCE_MS)
+        .thenCompose(
+            piece ->
+                host.aside(
+                    () -> {
+                      into.write(piece);
+                      return into;
+                    }))
+        .thenCompose(_ -> fill(source, page, into));
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.lumendome.control.wire;
 
+import java.util.concurrent.Callable;
 import com.lumendome.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
@@ -40,8 +41,11 @@ public interface LogHost {
 
   <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler);
 
-  /** Runs the work on another thread. */
+  /** Runs the work on another thread, after all that was offloaded before. */
   CompletableFuture<Boolean> offload(DiskWork work);
+
+  /** The same for long work, such as a snapshot, which holds up no other. */
+  <T> CompletableFuture<T> aside(Callable<T> work);
 
   Random random();
 

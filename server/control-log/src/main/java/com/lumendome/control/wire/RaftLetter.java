@@ -1,5 +1,6 @@
 package com.lumendome.control.wire;
 
+import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogChange;
@@ -69,6 +70,24 @@ public record RaftLetter(
     }
   }
 
+  /**
+   * Carries a change through the library until it is stored. The library keeps its last 20,000
+   * entries whatever their size, so they must be empty.
+   */
+  public static final class Parcel {
+    private @Nullable LogChange change;
+
+    public Parcel(@Nullable LogChange change) {
+      this.change = change;
+    }
+
+    LogChange take() {
+      LogChange taken = Objects.requireNonNull(change, "an entry is stored twice");
+      change = null;
+      return taken;
+    }
+  }
+
   private record Head(String from, LogPosition base, long epoch, int term) {
     RaftLetter vote(Kind kind, long index, int indexTerm, boolean yes) {
       return new RaftLetter(
@@ -87,17 +106,25 @@ public record RaftLetter(
         long commit,
         long query,
         long flow,
-        List<LogEntry> entries) {
-      List<LoggedChange> batch =
-          LoggedChange.batch(entries.stream().map(RaftLetter::fromModel).toList());
+        List<LoggedChange> batch) {
       return new RaftLetter(
           kind, from, base, term, index, indexTerm, false, commit, query, flow, batch, epoch);
     }
   }
 
-  public static RaftLetter of(RaftMessage message, LogPosition base, long epoch) {
+  public static RaftLetter of(RaftMessage message, LogHistory history, long epoch) {
+    LogPosition base = history.snapshot().at();
     Head head = new Head(message.getSender().getId().toString(), base, epoch, message.getTerm());
     return switch (message) {
+      case AppendEntriesRequest m when !history.reachesBackTo(m.getPreviousLogIndex()) ->
+          head.append(
+              Kind.SNAPSHOT,
+              base.index(),
+              base.term(),
+              base.index(),
+              m.getQuerySequenceNumber(),
+              m.getFlowControlSequenceNumber(),
+              List.of());
       case AppendEntriesRequest m ->
           head.append(
               Kind.APPEND,
@@ -106,7 +133,10 @@ public record RaftLetter(
               m.getCommitIndex(),
               m.getQuerySequenceNumber(),
               m.getFlowControlSequenceNumber(),
-              m.getLogEntries());
+              LoggedChange.batch(
+                  history.between(
+                      m.getPreviousLogIndex(),
+                      m.getPreviousLogIndex() + m.getLogEntries().size())));
       case AppendEntriesSuccessResponse m ->
           head.reply(
               Kind.APPENDED,
@@ -142,7 +172,11 @@ public record RaftLetter(
     return new Generation(base.generation(), Objects.requireNonNullElse(epoch, Ancestry.NO_EPOCH));
   }
 
-  public RaftMessage message() {
+  /**
+   * For a library that started at this position. It takes the term of that entry for the term of
+   * all before it. They are committed, so they are the leader's too.
+   */
+  public RaftMessage message(LogPosition start) {
     Peer sender = new Peer(from);
     return switch (kind) {
       case APPEND, SNAPSHOT ->
@@ -152,7 +186,7 @@ public record RaftLetter(
               .setSender(sender)
               .setTerm(term)
               .setPreviousLogIndex(index)
-              .setPreviousLogTerm(indexTerm)
+              .setPreviousLogTerm(index > 0 && index < start.index() ? start.term() : indexTerm)
               .setCommitIndex(commit)
               .setQuerySequenceNumber(query)
               .setFlowControlSequenceNumber(flow)
@@ -216,16 +250,26 @@ public record RaftLetter(
     };
   }
 
-  public static LoggedChange fromModel(LogEntry entry) {
-    return new LoggedChange(entry.getIndex(), entry.getTerm(), (LogChange) entry.getOperation());
+  public static LoggedChange takeFromModel(LogEntry entry) {
+    Parcel parcel = (Parcel) entry.getOperation();
+    return new LoggedChange(entry.getIndex(), entry.getTerm(), parcel.take());
   }
 
-  public static LogEntry toModel(LoggedChange entry) {
+  /** Of an entry that the history has already. */
+  public static LogEntry toStoredModel(LoggedChange entry) {
+    return toModel(entry, new Parcel(null));
+  }
+
+  private static LogEntry toModel(LoggedChange entry) {
+    return toModel(entry, new Parcel(entry.change()));
+  }
+
+  private static LogEntry toModel(LoggedChange entry, Parcel parcel) {
     return MODELS
         .createLogEntryBuilder()
         .setIndex(entry.index())
         .setTerm(entry.term())
-        .setOperation(entry.change())
+        .setOperation(parcel)
         .build();
   }
 }

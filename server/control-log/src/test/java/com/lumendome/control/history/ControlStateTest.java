@@ -44,7 +44,7 @@ class ControlStateTest {
       entryBytes += entry.size();
       if (history.isDueForCompaction(entry.index())) {
         history.compact(state.snapshot());
-        snapshotBytes += history.snapshot().bytes().length;
+        snapshotBytes += history.snapshot().bytes().length();
         assertThat(snapshotBytes).isLessThan(2 * entryBytes);
       }
     }
@@ -58,7 +58,7 @@ class ControlStateTest {
             new LoggedChange(
                 state.at().index() + 1, 1, new LogChange(id, 0, "tally", Tally.change(id, 40_000)));
     LongStream.range(0, 1_000).forEach(id -> state.apply(asking.apply(id)));
-    assertThat(state.snapshot().bytes().length).isLessThan(5 << 20);
+    assertThat(state.snapshot().bytes().length()).isLessThan(5 << 20);
     state = new ControlState(kinds, state.snapshot());
 
     assertThat(state.apply(asking.apply(0)).outcome()).isInstanceOf(Outcome.Unknown.class);

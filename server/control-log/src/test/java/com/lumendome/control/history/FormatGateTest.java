@@ -85,7 +85,7 @@ class FormatGateTest {
   }
 
   @Test
-  void anOldLogStaysReadableByTheLastReleaseUnderANewLeader() {
+  void anOldLogStaysReadableByTheLastReleaseUnderANewLeader() throws IOException {
     beginAsRelease06();
     commit(LogChange.newTerm(-2, List.of("r1")));
 
@@ -93,7 +93,7 @@ class FormatGateTest {
     assertThat(FormatGate.finish(this::propose).join()).isInstanceOf(Outcome.Refused.class);
     assertThatThrownBy(() -> state.require(Format.OF_0_7, "publishing"))
         .hasMessageContainingAll("publishing", "lumen upgrade finish");
-    assertThat(new String(state.snapshot().bytes(), ISO_8859_1))
+    assertThat(new String(state.snapshot().bytes().from(0).readAllBytes(), ISO_8859_1))
         .doesNotContain("format", "onlooker");
     assertThat(new ControlState(kinds, state.snapshot()).has(Format.OF_0_7)).isFalse();
   }

@@ -1,5 +1,6 @@
 package com.lumendome.state.access;
 
+import com.lumendome.control.StateImage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
@@ -68,6 +69,11 @@ public final class RevocationTable {
 
   void writeTo(DataOutput out, boolean withIds) throws IOException {
     out.writeInt(size);
+    long[] copy = slots.clone();
+    StateImage.writeLater(out, later -> write(copy, withIds, later));
+  }
+
+  private static void write(long[] slots, boolean withIds, DataOutput out) throws IOException {
     for (int at = 0; at < slots.length; at += SLOT) {
       for (int word = 0; slots[at + 2] != 0 && word < (withIds ? SLOT : SLOT - 1); word++) {
         out.writeLong(slots[at + word]);

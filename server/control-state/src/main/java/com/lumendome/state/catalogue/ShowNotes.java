@@ -1,5 +1,6 @@
 package com.lumendome.state.catalogue;
 
+import com.lumendome.control.StateImage;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Format;
@@ -76,7 +77,7 @@ public final class ShowNotes implements ControlPart {
 
   @Override
   public void save(DataOutput out) throws IOException {
-    Json.save(new Saved(new TreeMap<>(shows)), out);
+    StateImage.saveLater(new Saved(new TreeMap<>(shows)), out);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.lumendome.state.catalogue;
 
+import com.lumendome.control.StateImage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -152,10 +153,16 @@ public final class Showings implements ControlPart, DenialHolder {
   @Override
   public void save(DataOutput out) throws IOException {
     out.writeInt(all.size());
-    for (Showing showing : all) {
-      out.writeUTF(Json.MAPPER.writeValueAsString(showing));
-      out.writeLong(indexOf(showing));
-    }
+    Showing[] showings = all.toArray(Showing[]::new);
+    long[] indexes = Stream.of(showings).mapToLong(this::indexOf).toArray();
+    StateImage.writeLater(
+        out,
+        later -> {
+          for (int i = 0; i < showings.length; i++) {
+            later.writeUTF(Json.MAPPER.writeValueAsString(showings[i]));
+            later.writeLong(indexes[i]);
+          }
+        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package com.lumendome.state.erasures;
 
+import com.lumendome.control.StateImage;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import java.io.DataInput;
@@ -113,6 +114,10 @@ final class Bans {
 
   void save(DataOutput out) throws IOException {
     int saved = count;
+    StateImage.writeLater(out, later -> saveFirst(saved, later));
+  }
+
+  private void saveFirst(int saved, DataOutput out) throws IOException {
     out.writeInt(saved);
     ByteBuffer both = ByteBuffer.allocate(2 * Digest.BYTES);
     for (int number = 0; number < saved; number++) {
