@@ -27,6 +27,15 @@ public final class NodeLauncher {
 
   public static final int SMALL_CACHE_MB = 256;
 
+  /** The least heap that an origin or an edge has for its own work. */
+  private static final int WORK_MB = 512;
+
+  /**
+   * The control state takes about 300 MB with every part at its limit, and a node that fetches a
+   * snapshot holds two for a moment. A heap grows that far only if it must.
+   */
+  private static final int CONTROL_STATE_MB = 768;
+
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -189,7 +198,7 @@ public final class NodeLauncher {
     }
     options.addAll(
         switch (member.role()) {
-          case ORIGIN -> List.of("-Xms32m", "-Xmx512m", "-XX:MaxDirectMemorySize=2g");
+          case ORIGIN -> List.of("-Xms32m", "-Xmx" + (WORK_MB + CONTROL_STATE_MB) + "m", "-XX:MaxDirectMemorySize=2g");
           case REGISTRAR, TRACES ->
               List.of("-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
           case EDGE -> edgeOptions(cluster, member.id(), nodes, cores);
@@ -218,7 +227,8 @@ public final class NodeLauncher {
       options.addAll(LARGE);
       options.addAll(largeHeap(memory, cluster.site(id).viewers(), cores, alone));
     }
-    options.add("-Xmx" + memory.heapMb() + "m");
+    int workMb = Math.max(WORK_MB, memory.usualHeapMb(cluster.site(id).viewers()));
+    options.add("-Xmx" + Math.max(memory.heapMb(), workMb + CONTROL_STATE_MB) + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);
     return options;

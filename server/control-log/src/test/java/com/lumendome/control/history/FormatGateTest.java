@@ -1,5 +1,6 @@
 package com.lumendome.control.history;
 
+import com.lumendome.control.wire.LogExcerpt;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -118,14 +119,14 @@ class FormatGateTest {
 
   /** Each entry is given as release 0.7 wrote it. */
   @Test
-  void theLastReleasesOwnUpgradeLeadsOnlyToItsFormat() {
+  void theLastReleasesOwnUpgradeLeadsOnlyToItsFormat() throws IOException {
     beginAsRelease06();
     propose(FormatGate.KIND, "\"PASS\"".getBytes(UTF_8)).join().orThrow();
     propose(FormatGate.KIND, "\"FINISH\"".getBytes(UTF_8)).join().orThrow();
     commit(LogChange.newTerm(-2, List.of("r1")));
 
     assertThat(state.has(Format.OF_0_8)).isFalse();
-    assertThat(new String(state.excerpt(List.of()).bytes(), ISO_8859_1))
+    assertThat(new String(LogExcerpt.of(state.excerpt(List.of())).bytes(), ISO_8859_1))
         .endsWith("{\"format\":2,\"passed_at\":2,\"finished\":true}");
 
     FormatGate.pass(this::propose).join().orThrow();
@@ -157,7 +158,7 @@ class FormatGateTest {
   void anUpgradeIsUnfinishedUntilItsLastEntry() {
     beginAsRelease06();
     FormatGate.pass(this::propose).join().orThrow();
-    ControlState cutShort = new ControlState(List.of(), state.excerpt(List.of()));
+    ControlState cutShort = new ControlState(List.of(), state.excerpt(List.of()).writeTo(SnapshotBytes.Writer.onHeap()));
     FormatGate.finish(this::propose).join().orThrow();
 
     assertThat(cutShort.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isTrue();
