@@ -11,15 +11,15 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 
-/** Bounds the memory of orders, from before they are parsed until their answers are sent. */
+/** Bounds the orders under way, from before they are parsed until their answers are sent. */
 final class OrderRoom {
-  /** A parsed order takes up to 15 times its bytes, and an origin's heap has 512 MB. */
+  /** A parsed order takes up to 15 times its bytes. */
   static final int MOST_BYTES = 16 << 20;
 
   /** What an order's thread takes, in the same measure. */
   private static final int ORDER_BYTES = 1 << 10;
 
-  /** A minute of one core's signing, and about 200 MB by the time that it is done. */
+  /** A minute of one core's signing. {@link AnswerTurns} bounds their bytes. */
   private static final int MOST_TICKETS = 40 * TicketOffice.MAX_BATCH;
 
   private final Semaphore bytes = new Semaphore(MOST_BYTES);

@@ -1,5 +1,6 @@
 package com.lumendome.origin.sales;
 
+import java.util.concurrent.CompletionException;
 import com.lumendome.host.ThreadPriority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -48,12 +49,19 @@ final class SigningThreads implements AutoCloseable {
         .gather(
             Gatherers.mapConcurrent(
                 2 * THREADS,
-                (List<Integer> slice) ->
-                    CompletableFuture.supplyAsync(
-                            () -> slice.stream().map(ticket::apply).toList(), threads)
-                        .join()))
+                (List<Integer> slice) -> onOwnThread(slice, ticket)))
         .flatMap(List::stream)
         .toList();
+  }
+
+  private <T> List<T> onOwnThread(List<Integer> slice, IntFunction<T> ticket) {
+    try {
+      return CompletableFuture.supplyAsync(
+              () -> slice.stream().map(ticket::apply).toList(), threads)
+          .join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException refusal ? refusal : e;
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package com.lumendome.origin.sales;
 
+import com.lumendome.transport.http.Request;
+import java.util.function.IntFunction;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
@@ -143,6 +145,7 @@ public final class TicketOffice {
   private final NodeAccess access;
   private final FrontDoor door;
   private final SigningThreads threads;
+  private final AnswerTurns turns = new AnswerTurns();
   private final SharedReads reads;
   private final Counter issued;
   private volatile Signing signing;
@@ -176,7 +179,7 @@ public final class TicketOffice {
             ISSUE_PATH,
             Access.TICKETS,
             request ->
-                room.admit(request, makeRoom -> office.issue(request.json(Order.class), makeRoom)));
+                room.admit(request, makeRoom -> office.issue(request, makeRoom)));
   }
 
   private Signing readKeys(SigningSchedule schedule) {
@@ -228,7 +231,8 @@ public final class TicketOffice {
     }
   }
 
-  private Response issue(Order order, IntConsumer makeRoom) {
+  private Response issue(Request request, IntConsumer makeRoom) {
+    Order order = request.json(Order.class);
     List<@Nullable String> viewers = order.viewers();
     if ((order.show() == null && order.showing() == null)
         || viewers == null
@@ -320,13 +324,20 @@ public final class TicketOffice {
                         null))
             .toList();
     List<Ticket> tickets = Precedence.name(unnamed, access.log());
-    List<Sold> sold =
-        threads.sign(
-            tickets.size(),
-            i ->
-                new Sold(
-                    signer.issuer().sign(tickets.get(i)),
-                    door.sitesFor(places.get(i), showId, opens.isAfter(now))));
+    IntFunction<Sold> signOne =
+        i -> {
+          request.requireCaller();
+          return new Sold(
+              signer.issuer().sign(tickets.get(i)),
+              door.sitesFor(places.get(i), showId, opens.isAfter(now)));
+        };
+    return turns.inTurn(
+        tickets.size(),
+        () -> signer.issuer().sign(tickets.getFirst()).length(),
+        () -> answer(show, ids, threads.sign(tickets.size(), signOne)));
+  }
+
+  private Response answer(ShowEntry show, List<Digest> ids, List<Sold> sold) {
     issued.increment(sold.size());
     return Response.json(
         new Issued(
