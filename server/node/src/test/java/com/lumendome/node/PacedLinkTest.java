@@ -1,5 +1,11 @@
 package com.lumendome.node;
 
+import java.util.Map;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import com.lumendome.transport.http.Request;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -35,7 +41,7 @@ class PacedLinkTest {
               Access.NODE,
               request -> {
                 byte[] body = new byte[request.pathInt("bytes")];
-                return link.send(request, false, body.length, () -> Response.bytes("a/b", body));
+                return link.send(request, body.length, () -> Response.bytes("a/b", body));
               });
       long startNs = System.nanoTime();
       CompletableFuture<byte[]> first =
@@ -58,6 +64,51 @@ class PacedLinkTest {
           .cause()
           .isInstanceOfSatisfying(
               HttpError.class, error -> assertThat(error.status()).isEqualTo(429));
+    }
+  }
+
+  @Test
+  void viewersShareTheLinkToTheirLastByteAndBaseLayersPassThem(@TempDir Path folder)
+      throws IOException {
+    try (TestCluster cluster = new TestCluster(folder)) {
+      Node server = cluster.start("origin1");
+      NodeClient site = cluster.start("s1").client();
+      PacedLink link = server.pacedLink(() -> BYTES_PER_SECOND);
+      CompletableFuture<Boolean> begun = new CompletableFuture<>();
+      server
+          .routes()
+          .get("/base", Access.NODE, r -> link.send(r, 7, () -> Response.text("base")))
+          .get(
+              "/film",
+              Access.PUBLIC,
+              request -> {
+                begun.complete(true);
+                return link.share(request, Response.bytes("a/b", new byte[150_000]));
+              });
+      List<CompletableFuture<byte[]>> viewers =
+          Stream.of(cluster.start("origin2"), cluster.start("registrar1"), cluster.start("registrar2"))
+              .map(node -> node.client().get("origin1", "/film", PATIENT_MS))
+              .toList();
+      begun.join();
+
+      site.fetch("origin1", "/base", "", Urgency.AT_ONCE, false, PATIENT_MS).join();
+      assertThat(viewers).noneMatch(CompletableFuture::isDone);
+      assertThat(viewers).allMatch(file -> file.join().length == 150_000);
+    }
+  }
+
+  @Test
+  void aViewerIsRefusedOnlyWhileEightSecondsAreOwed(@TempDir Path folder) throws IOException {
+    try (TestCluster cluster = new TestCluster(folder)) {
+      PacedLink link = cluster.start("origin1").pacedLink(() -> BYTES_PER_SECOND);
+      Request request = new Request(Map.of(), Map.of(), new DefaultHttpHeaders(), new byte[0]);
+      Response second = Response.bytes("a/b", new byte[BYTES_PER_SECOND]);
+      List<Response> taken = Stream.generate(() -> link.share(request, second)).limit(8).toList();
+
+      assertThat(taken).allMatch(answer -> answer.status() == 200);
+      assertThat(link.share(request, second).status()).isEqualTo(503);
+      taken.getFirst().body().release();
+      assertThat(link.share(request, second).status()).isEqualTo(200);
     }
   }
 }

@@ -298,7 +298,7 @@ public final class OriginServer {
   /** Operators and sites of version 0.5.0 state no urgency, and would not wait for a turn. */
   private Response inTurn(Request request, long bytes, Supplier<Response> answer) {
     return request.header(Urgency.HEADER).isPresent()
-        ? link.send(request, false, bytes, answer::get)
+        ? link.send(request, bytes, answer::get)
         : answer.get();
   }
 

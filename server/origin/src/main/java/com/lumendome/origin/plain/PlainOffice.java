@@ -1,5 +1,6 @@
 package com.lumendome.origin.plain;
 
+import com.lumendome.transport.http.ByteRoom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.keys.Ticket;
@@ -50,22 +51,16 @@ public final class PlainOffice {
   /** A signed path is handed out for this long, and is good for as long again. */
   private static final long WINDOW_S = 3_600;
 
-  private static final int STORAGE_WAIT_MS = 8_000;
-  private static final int PIECE_BYTES = 256 << 10;
-
-  /** A segment's turn on the link is booked before its size is known, and corrected afterwards. */
-  private static final int USUAL_BYTES = 2 << 20;
+  /** Over a thousand of a show of two hours. */
+  private static final int PLAYLISTS_BYTES = 64 << 20;
 
   private static final Pattern FILE =
       Pattern.compile("([0-9]{1,4})(?:(\\.m3u8)|-init\\.mp4|-(0|[1-9][0-9]{0,4})\\.m4s)");
 
   private final NodeAccess access;
   private final ShowList shows;
-  private final StorageThreads threads;
-  private final PacedLink link;
-
-  /** Fewer than the threads that one show may take, so that sites' fetches always find some. */
-  private final Turns reads = new Turns(32, "reads of plain renditions");
+  private final PlainSender sender;
+  private final ByteRoom playlists = new ByteRoom(PLAYLISTS_BYTES, "playlists wait to be read");
 
   /** By folder. A rendition that is made again has the same files, so none goes stale. */
   private final Map<String, PlainLadder> ladders = new ConcurrentHashMap<>();
@@ -73,8 +68,7 @@ public final class PlainOffice {
   public PlainOffice(NodeAccess access, ShowList shows, StorageThreads threads, PacedLink link) {
     this.access = access;
     this.shows = shows;
-    this.threads = threads;
-    this.link = link;
+    sender = new PlainSender(threads, link);
   }
 
   public void addTo(Routes routes) {
@@ -108,7 +102,7 @@ public final class PlainOffice {
     TicketJudge.Admitted admitted = admit(judge, request.path("ticket"), camera);
     Ticket ticket = admitted.ticket();
     String show = access.log().part(ShowNotes.KIND).ownerOf(ticket.show().toString());
-    PlainLadder ladder = ladderOf(show);
+    PlainLadder ladder = ladderOf(request, show);
     Optional<String> refusal = PlainAccess.refusal(ticket, ladder.seconds());
     if (refusal.isPresent()) {
       throw new HttpError(403, refusal.get());
@@ -127,8 +121,8 @@ public final class PlainOffice {
       throw new HttpError(404, "the plain rendition has no such file");
     }
     if (name.group(2) != null) {
-      return Response.bytes(
-          PLAYLIST, ladder.playlist(Integer.parseInt(name.group(1)), range).getBytes(UTF_8));
+      String playlist = ladder.playlist(Integer.parseInt(name.group(1)), range);
+      return playlists.admit(Response.bytes(PLAYLIST, playlist.getBytes(UTF_8)));
     }
     if (name.group(3) != null
         && !PlainAccess.segments(range, ladder.seconds())
@@ -164,7 +158,6 @@ public final class PlainOffice {
     }
   }
 
-  /** It waits its turn as sharp tiles do, behind the base layers that sites are fetching. */
   private Response media(Request request) {
     String show = request.path("show");
     String file = request.path("file");
@@ -174,40 +167,15 @@ public final class PlainOffice {
     if (leftS <= 0 || !MessageDigest.isEqual(right, request.path("signature").getBytes(UTF_8))) {
       throw new HttpError(403, "this path has expired, or was never signed");
     }
-    Routes.Handler answer =
-        forPages(
-            _ ->
-                open(request, show, file)
-                    .withHeader("cache-control", "public, immutable, max-age=" + leftS));
-    return link.send(request, true, USUAL_BYTES, () -> answer.handle(request));
-  }
-
-  private Response open(Request request, String show, String file) {
     PlainFolder folder = folderOf(show);
-    ShowStorage.OpenRange open =
-        read(
+    Response answer =
+        sender.send(
+            request,
             show,
             () -> folder.copy().storage().open(folder.pathOf(file), ByteRange.asked(request)));
-    Response.Body body =
-        out -> {
-          for (long left = open.range().length(); left > 0; left -= PIECE_BYTES) {
-            // A read that hangs past its wait must not be left with a buffer that is used again.
-            ByteBuffer piece = ByteBuffer.allocate((int) Math.min(PIECE_BYTES, left));
-            try {
-              out.send(read(show, () -> fill(open, piece)));
-            } catch (HttpError afterTheStatusWent) {
-              throw new IOException(afterTheStatusWent);
-            }
-          }
-        };
-    return Response.ranged(open.range(), body)
-        .withHeader("content-type", "video/mp4")
-        .whenDone(open.bytes());
-  }
-
-  private static ByteBuffer fill(ShowStorage.OpenRange open, ByteBuffer piece) throws IOException {
-    IOUtils.readFully(open.bytes(), piece);
-    return piece.flip();
+    return answer.status() == 503
+        ? answer
+        : answer.withHeader("cache-control", "public, immutable, max-age=" + leftS);
   }
 
   /** Every origin has the secret of a key that has sold a ticket. */
@@ -229,7 +197,7 @@ public final class PlainOffice {
     }
   }
 
-  private PlainLadder ladderOf(String show) {
+  private PlainLadder ladderOf(Request request, String show) {
     if (!access.log().part(ShowNotes.KIND).of(show).plain()) {
       throw new HttpError(404, "the show has no plain rendition");
     }
@@ -237,7 +205,7 @@ public final class PlainOffice {
     PlainLadder ladder = ladders.get(folder.copy().folder());
     if (ladder == null) {
       ladder =
-          read(show, folder::ladder)
+          sender.read(request, show, folder::ladder)
               .orElseThrow(() -> new HttpError(503, "this origin lacks the plain rendition"));
       ladders.put(folder.copy().folder(), ladder);
     }
@@ -252,16 +220,5 @@ public final class PlainOffice {
             .orElseThrow(
                 () ->
                     new HttpError(gone ? 403 : 503, "this origin does not have the show on sale")));
-  }
-
-  private <T> T read(String show, StorageThreads.Work<T> work) {
-    try (Closeable _ = reads.take()) {
-      return threads.call(show, STORAGE_WAIT_MS, work);
-    } catch (IOException e) {
-      throw new HttpError(503, "this origin cannot read the plain rendition");
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new HttpError(503, "this origin is stopping");
-    }
   }
 }

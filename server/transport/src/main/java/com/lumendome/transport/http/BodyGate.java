@@ -18,7 +18,7 @@ final class BodyGate extends HttpObjectAggregator {
   /** The largest order of tickets. */
   private static final int MAX_BYTES = 1 << 20;
 
-  private static final int MAX_STRANGER_BYTES = 8_192;
+  static final int MAX_STRANGER_BYTES = 8_192;
 
   /** Each piece keeps the whole buffer that it came in, until they are copied into one. */
   private static final int MAX_PIECES = 16;

@@ -29,9 +29,15 @@ public final class BodyStream extends OutputStream {
     void fill(ByteBuffer buffer) throws IOException;
   }
 
+  /** Blocks until so many bytes may leave. */
+  interface Pace {
+    void await(int bytes) throws IOException;
+  }
+
   private final Function<ByteBuf, ChannelFuture> writer;
   private ChannelFuture previous;
-  private double bytesPerSecond = Double.POSITIVE_INFINITY;
+  private int burstBytes = PIECE_BYTES;
+  private Pace pace = _ -> {};
   private long nextAtNs = System.nanoTime();
 
   /** {@code writer} takes each piece, and gives the write to wait for before the next but one. */
@@ -66,20 +72,29 @@ public final class BodyStream extends OutputStream {
     }
   }
 
-  void paceAt(double rate) {
-    bytesPerSecond = rate;
+  /** For an answer that has the link to itself. */
+  void paceAt(double bytesPerSecond) {
+    paceBy(
+        bytesPerSecond,
+        bytes -> {
+          while (nextAtNs - System.nanoTime() > 0) {
+            LockSupport.parkNanos(nextAtNs - System.nanoTime());
+          }
+          nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
+        });
+  }
+
+  void paceBy(double linkBytesPerSecond, Pace each) {
+    burstBytes = Math.min(PIECE_BYTES, SendQueue.burstBytes(linkBytesPerSecond));
+    pace = each;
   }
 
   /** Releases the piece once it has been written. */
   public void send(ByteBuf piece) throws IOException {
-    int burstBytes = Math.min(PIECE_BYTES, SendQueue.burstBytes(bytesPerSecond));
     try {
       while (piece.isReadable()) {
         int bytes = Math.min(burstBytes, piece.readableBytes());
-        while (nextAtNs - System.nanoTime() > 0) {
-          LockSupport.parkNanos(nextAtNs - System.nanoTime());
-        }
-        nextAtNs += (long) (bytes * 1e9 / bytesPerSecond);
+        pace.await(bytes);
         ChannelFuture before = previous;
         previous = writer.apply(piece.readRetainedSlice(bytes));
         await(before);

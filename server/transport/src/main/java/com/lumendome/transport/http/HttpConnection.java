@@ -90,9 +90,24 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
-    RouteCall call = admit(request);
     // Only what takes a credential is large. A node shows none, and must get its answer.
     boolean bounded = request.headers().contains("authorization");
+    int bodyBytes = request.content().readableBytes();
+    if (!bounded || bodyBytes <= BodyGate.MAX_STRANGER_BYTES) {
+      answer(context, request, admit(request), bounded);
+      return;
+    }
+    try {
+      ByteRoom.Held room = bounds.bodies().take(bodyBytes);
+      answer(context, request, admit(request), true);
+      lastAnswer.whenComplete((_, _) -> room.close());
+    } catch (HttpError full) {
+      answer(context, request, new RouteCall(RouteCall.refusal(full)), true);
+    }
+  }
+
+  private void answer(
+      ChannelHandlerContext context, FullHttpRequest request, RouteCall call, boolean bounded) {
     boolean withBody = !request.method().equals(HttpMethod.HEAD);
     arrivingBytes = 0;
     countUnanswered(1);
@@ -126,14 +141,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   }
 
   private Response withinBounds(Response response) {
-    int bytes = Math.min(response.body().heapBytes(), PortBounds.ANSWER_BYTES / 2);
-    if (bytes <= RequestHeads.HEAP_BYTES) {
-      return response;
-    }
-    return bounds.answers().tryAcquire(bytes)
-        ? response.whenDone(() -> bounds.answers().release(bytes))
-        : Response.text(503, "too many large answers wait to be read; try again")
-            .whenDone(response.body()::release);
+    return response.body().heapBytes() <= RequestHeads.HEAP_BYTES
+        ? response
+        : bounds.answers().admit(response);
   }
 
   private RouteCall admit(FullHttpRequest request) {

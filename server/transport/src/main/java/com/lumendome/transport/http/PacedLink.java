@@ -1,5 +1,8 @@
 package com.lumendome.transport.http;
 
+import com.lumendome.transport.pacing.FetchClass;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.IOException;
 import com.lumendome.transport.pacing.SendQueue;
 import com.lumendome.transport.pacing.SourceLoad;
 import com.lumendome.transport.pacing.Urgency;
@@ -22,6 +25,15 @@ public final class PacedLink {
   /** The status of an answer that would have been late. */
   public static final int CROWDED_OUT = 429;
 
+  /**
+   * Twice a segment of HLS, which is what is owed to as many viewers as the link can carry, if all
+   * ask at once.
+   */
+  private static final int MOST_OWED_S = 8;
+
+  /** A viewer's burst lets the sharp tiles pass that are due so soon, and loses to them no more. */
+  private static final Urgency OF_A_BURST = new Urgency(FetchClass.SHARP, 500, 0);
+
   private final Network network;
   private final DoubleSupplier bytesPerSecond;
   private final Counter refused;
@@ -29,6 +41,9 @@ public final class PacedLink {
   // Guarded by this.
   private final SendQueue queue = new SendQueue(1);
   private long wakeAtUs = Long.MAX_VALUE;
+
+  /** What is left of the answers that {@link #share} took, but for those that wait for a viewer. */
+  private long owedBytes;
 
   /**
    * Adds the route for pings.
@@ -52,16 +67,15 @@ public final class PacedLink {
    * Returns at once. {@code answer} is called on the route's threads when its turn has come, so one
    * that is refused costs no read.
    *
-   * @param sharp whether it is of sharp tiles, in case the request does not say
    * @param bytes about the length of its body
    */
-  public Response send(Request request, boolean sharp, long bytes, Callable<Response> answer) {
+  public Response send(Request request, long bytes, Callable<Response> answer) {
     double rate = bytesPerSecond.getAsDouble();
     if (Double.isInfinite(rate)) {
       return Response.after(CompletableFuture.completedFuture(answer));
     }
     Urgency urgency =
-        request.header(Urgency.HEADER).map(Urgency::parse).orElse(Urgency.unstated(sharp));
+        request.header(Urgency.HEADER).map(Urgency::parse).orElse(Urgency.AT_ONCE);
     Turn turn = new Turn(request.caller(), () -> paced(answer, bytes, rate));
     synchronized (this) {
       queue.useRate(rate);
@@ -71,13 +85,38 @@ public final class PacedLink {
     return Response.after(turn.next);
   }
 
+  /**
+   * For a viewer's player, which is patient but gives up on an answer that is cut. Each burst of
+   * the body waits for a turn of its own, so a base layer passes a long file, and a slow viewer
+   * takes no time from the link. Past {@link #MOST_OWED_S} it gives status 503 instead.
+   */
+  public Response share(Request request, Response answer) {
+    double rate = bytesPerSecond.getAsDouble();
+    if (Double.isInfinite(rate)) {
+      return answer;
+    }
+    if (!tryToOwe(answer.length(), rate)) {
+      refused.increment();
+      return Response.text(503, "this node's link has no time for it; try again")
+          .whenDone(answer.body()::release);
+    }
+    Shared shared = new Shared(request.caller(), answer.length(), rate);
+    return answer.pacedBy(out -> out.paceBy(rate, shared)).whenDone(() -> shared.owe(0));
+  }
+
+  private synchronized boolean tryToOwe(long bytes, double rate) {
+    boolean fits = (double) owedBytes < MOST_OWED_S * rate;
+    owedBytes += fits ? bytes : 0;
+    return fits;
+  }
+
   private Response paced(Callable<Response> answer, long bookedBytes, double rate)
       throws Exception {
     long sentBytes = 0;
     try {
       Response response = answer.call();
       sentBytes = response.length();
-      return response.pacedAt(rate);
+      return response.pacedBy(out -> out.paceAt(rate));
     } finally {
       synchronized (this) {
         queue.charge(sentBytes - bookedBytes, nowUs());
@@ -107,6 +146,70 @@ public final class PacedLink {
 
   private static long nowUs() {
     return System.nanoTime() / 1_000;
+  }
+
+  /** An answer that leaves in bursts. One thread uses it. */
+  private final class Shared implements BodyStream.Pace {
+    private final Request.Caller caller;
+    private final double rate;
+    private long leftBytes;
+    private long countedBytes;
+
+    Shared(Request.Caller caller, long bytes, double rate) {
+      this.caller = caller;
+      this.rate = rate;
+      leftBytes = bytes;
+      countedBytes = bytes;
+    }
+
+    @Override
+    public void await(int bytes) throws IOException {
+      Burst burst = new Burst(caller, new CompletableFuture<>());
+      synchronized (PacedLink.this) {
+        owe(leftBytes);
+        queue.useRate(rate);
+        queue.add(OF_A_BURST, bytes, burst, nowUs());
+        advance();
+      }
+      if (!burst.mayLeave.join()) {
+        throw new IOException("the client has gone");
+      }
+      leftBytes -= bytes;
+      owe(0);
+    }
+
+    void owe(long bytes) {
+      synchronized (PacedLink.this) {
+        owedBytes += bytes - countedBytes;
+        countedBytes = bytes;
+      }
+    }
+  }
+
+  private record Burst(Request.Caller caller, CompletableFuture<Boolean> mayLeave)
+      implements SendQueue.Asker {
+    @Override
+    public boolean hasHungUp() {
+      return caller.hasHungUp();
+    }
+
+    @Override
+    public void start() {
+      mayLeave.complete(true);
+    }
+
+    @Override
+    public void refuse() {
+      mayLeave.complete(false);
+    }
+
+    @Override
+    public boolean mayBeRefused() {
+      return false;
+    }
+
+    @Override
+    public void reassure() {}
   }
 
   private final class Turn implements SendQueue.Asker {

@@ -70,6 +70,13 @@ public record Request(
     return Optional.ofNullable(headers.get(name));
   }
 
+  /** Throws status 503, which nobody reads, if the caller has gone. */
+  public void requireCaller() {
+    if (caller.hasHungUp()) {
+      throw new HttpError(503, "the caller has hung up");
+    }
+  }
+
   public <T> T json(Class<T> type) {
     return Json.readStrictly(body, type);
   }

@@ -1,5 +1,6 @@
 package com.lumendome.transport.http;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
@@ -159,12 +160,12 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     return new Response(status, headers, length, watched);
   }
 
-  Response pacedAt(double bytesPerSecond) {
+  Response pacedBy(Consumer<BodyStream> setPace) {
     Body paced =
         new Body() {
           @Override
           public void writeTo(BodyStream out) throws IOException {
-            out.paceAt(bytesPerSecond);
+            setPace.accept(out);
             body.writeTo(out);
           }
 

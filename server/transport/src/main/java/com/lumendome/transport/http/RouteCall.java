@@ -89,7 +89,7 @@ record RouteCall(Callable<Response> response, Executor threads) {
     }
   }
 
-  private static Response refusal(HttpError error) {
+  static Response refusal(HttpError error) {
     Response response = Response.text(error.status(), String.valueOf(error.getMessage()));
     return error.status() == 401
         ? response.withHeader("www-authenticate", "Basic realm=\"Lumen Dome operator\"")

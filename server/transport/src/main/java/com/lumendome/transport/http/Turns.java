@@ -20,7 +20,11 @@ public final class Turns {
 
   /** Waits for a turn, which the caller must close once. Throws status 503 if none comes. */
   public Closeable take() throws InterruptedException {
-    if (!free.tryAcquire(WAIT_MS, TimeUnit.MILLISECONDS)) {
+    return take(WAIT_MS);
+  }
+
+  public Closeable take(int waitMs) throws InterruptedException {
+    if (!free.tryAcquire(waitMs, TimeUnit.MILLISECONDS)) {
       throw new HttpError(503, refusal);
     }
     return free::release;

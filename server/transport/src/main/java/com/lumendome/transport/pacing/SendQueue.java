@@ -49,6 +49,11 @@ public final class SendQueue {
 
     void refuse();
 
+    /** False for the rest of an answer that has begun. It then waits for as long as it takes. */
+    default boolean mayBeRefused() {
+      return true;
+    }
+
     /** The answer still waits for its turn. */
     void reassure();
   }
@@ -186,7 +191,7 @@ public final class SendQueue {
         entry.asker.reassure();
       }
       endUs += sendingUs(entry.bytes);
-      boolean refusable = entry.rank() != FetchClass.BASE_DUE && kept.add(entry);
+      boolean refusable = entry.rank() != FetchClass.BASE_DUE && entry.asker.mayBeRefused() && kept.add(entry);
       while (refusable && endUs - sendingUs(entry.bytes) > (double) entry.startByUs) {
         refused.add(kept.remove());
         endUs -= sendingUs(refused.getLast().bytes);

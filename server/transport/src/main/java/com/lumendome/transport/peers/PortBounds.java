@@ -1,5 +1,6 @@
 package com.lumendome.transport.peers;
 
+import com.lumendome.transport.http.ByteRoom;
 import io.netty.channel.Channel;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -9,10 +10,11 @@ import java.util.function.Consumer;
  *
  * @param idle those with no request under way, which make room when the port is full
  * @param requests the bytes of requests that are unfinished, or wait behind another
- * @param answers the bytes that are left for large answers which callers have yet to read
+ * @param bodies for the large bodies of requests that are being worked on
+ * @param answers for large answers which callers have yet to read
  */
-public record PortBounds(ConnectionBudget idle, ConnectionBudget requests, Semaphore answers) {
-  /** Each is an eighth of an origin's heap. */
+public record PortBounds(ConnectionBudget idle, ConnectionBudget requests, ByteRoom bodies, ByteRoom answers) {
+  /** Each is an eighth of the heap that an origin has for its own work. */
   public static final int REQUEST_BYTES = 64 << 20;
 
   public static final int ANSWER_BYTES = 64 << 20;
@@ -21,6 +23,7 @@ public record PortBounds(ConnectionBudget idle, ConnectionBudget requests, Semap
     this(
         new ConnectionBudget(Long.MAX_VALUE, closer),
         new ConnectionBudget(REQUEST_BYTES, closer),
-        new Semaphore(ANSWER_BYTES));
+        new ByteRoom(REQUEST_BYTES, "large requests are under way"),
+        new ByteRoom(ANSWER_BYTES, "large answers wait to be read"));
   }
 }
