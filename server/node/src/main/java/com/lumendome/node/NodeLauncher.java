@@ -198,7 +198,11 @@ public final class NodeLauncher {
     }
     options.addAll(
         switch (member.role()) {
-          case ORIGIN -> List.of("-Xms32m", "-Xmx" + (WORK_MB + CONTROL_STATE_MB) + "m", "-XX:MaxDirectMemorySize=2g");
+          case ORIGIN ->
+              List.of(
+                  "-Xms32m",
+                  "-Xmx" + (WORK_MB + CONTROL_STATE_MB) + "m",
+                  "-XX:MaxDirectMemorySize=2g");
           case REGISTRAR, TRACES ->
               List.of("-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
           case EDGE -> edgeOptions(cluster, member.id(), nodes, cores);

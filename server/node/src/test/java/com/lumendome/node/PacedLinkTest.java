@@ -1,11 +1,5 @@
 package com.lumendome.node;
 
-import java.util.Map;
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import com.lumendome.transport.http.Request;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -14,12 +8,17 @@ import com.lumendome.transport.client.NodeClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.PacedLink;
+import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import com.lumendome.transport.pacing.SourceLoad;
 import com.lumendome.transport.pacing.Urgency;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -86,7 +85,10 @@ class PacedLinkTest {
                 return link.share(request, Response.bytes("a/b", new byte[150_000]));
               });
       List<CompletableFuture<byte[]>> viewers =
-          Stream.of(cluster.start("origin2"), cluster.start("registrar1"), cluster.start("registrar2"))
+          Stream.of(
+                  cluster.start("origin2"),
+                  cluster.start("registrar1"),
+                  cluster.start("registrar2"))
               .map(node -> node.client().get("origin1", "/film", PATIENT_MS))
               .toList();
       begun.join();

@@ -24,7 +24,9 @@ import software.amazon.awssdk.services.s3.S3ClientBuilder;
  * other: not to a proxy, an instance metadata service, or whatever the user's own profile names.
  */
 public final class S3Clients {
-  /** As many as an origin has threads for its storage, and as many for the HLS that it is sending. */
+  /**
+   * As many as an origin has threads for its storage, and as many for the HLS that it is sending.
+   */
   private static final int CONNECTIONS = 8_192;
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);

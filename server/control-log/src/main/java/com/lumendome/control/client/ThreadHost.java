@@ -1,9 +1,5 @@
 package com.lumendome.control.client;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Callable;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
@@ -21,7 +17,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -36,7 +35,8 @@ public abstract class ThreadHost implements LogHost, AutoCloseable {
   private final ScheduledExecutorService thread = Background.timer("control-log");
   private final ScheduledExecutorService diskThread = Background.timer("control-disk");
   private final ExecutorService longWork =
-      Executors.newCachedThreadPool(Thread.ofPlatform().name("control-snapshot").daemon().factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("control-snapshot").daemon().factory());
   private final Random random = new SecureRandom();
   private final Supplier<ClusterFile> cluster;
 

@@ -1,8 +1,5 @@
 package com.lumendome.control.history;
 
-import com.lumendome.control.StateImage;
-import java.io.DataOutput;
-import java.io.BufferedInputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.control.ControlPart;
@@ -12,12 +9,11 @@ import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.PartSet;
+import com.lumendome.control.StateImage;
 import com.lumendome.host.Causes;
-import java.io.BufferedOutputStream;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;

@@ -1,12 +1,7 @@
 package com.lumendome.control.history;
 
-import java.io.OutputStream;
-import org.apache.commons.io.input.BoundedInputStream;
-import java.util.zip.CheckedInputStream;
-import java.io.UncheckedIOException;
-import java.io.InputStream;
-import com.lumendome.control.StateImage;
 import com.lumendome.config.DataFolder;
+import com.lumendome.control.StateImage;
 import com.lumendome.control.history.upgrade.OldWitness;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.DiskProbe;
@@ -18,9 +13,10 @@ import java.io.BufferedOutputStream;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
-import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,14 +24,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
 import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.BoundedInputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -186,8 +182,7 @@ public final class LogFile implements LogDisk, AutoCloseable {
     boolean isSnapshot = in.readByte() == SNAPSHOT;
     in.reset();
     if (isSnapshot) {
-      readSnapshot(
-          BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get(), crc);
+      readSnapshot(BoundedInputStream.builder().setInputStream(in).setMaxCount(length).get(), crc);
       return;
     }
     byte[] record = in.readNBytes(Math.min(length, MOST_RECORD_BYTES));

@@ -1,7 +1,5 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.history.LoggedChange;
-import com.lumendome.control.wire.LogExcerpt;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -17,9 +15,11 @@ import com.lumendome.control.history.LogDisk;
 import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.history.LogSnapshot;
+import com.lumendome.control.history.LoggedChange;
 import com.lumendome.control.history.MemberDisks;
 import com.lumendome.control.wire.FeedPage;
 import com.lumendome.control.wire.LogCall;
+import com.lumendome.control.wire.LogExcerpt;
 import com.lumendome.control.wire.LogFeed;
 import com.lumendome.control.wire.LogHost;
 import com.lumendome.control.wire.LogStanding;

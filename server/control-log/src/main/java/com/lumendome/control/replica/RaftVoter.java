@@ -1,10 +1,10 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.control.history.ControlState;
 import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogChange;
 import com.lumendome.control.history.LogPosition;
+import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.control.wire.LogCall;
 import com.lumendome.control.wire.LogHost;
 import com.lumendome.control.wire.RaftLetter;
@@ -153,7 +153,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
    */
   private CompletableFuture<ControlState.Applied> replicate(LogChange change) {
     if (host.nowMs() >= changesWaitUntilMs) {
-      return node.<ControlState.Applied>replicate(new RaftLetter.Parcel(change)).thenApply(Ordered::getResult);
+      return node.<ControlState.Applied>replicate(new RaftLetter.Parcel(change))
+          .thenApply(Ordered::getResult);
     }
     return host.delay(changesWaitUntilMs - host.nowMs()).thenCompose(_ -> replicate(change));
   }
@@ -221,8 +222,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
-    RaftLetter letter =
-        RaftLetter.of(message, storage.history(), generation.epoch());
+    RaftLetter letter = RaftLetter.of(message, storage.history(), generation.epoch());
     String member = target.getId().toString();
     host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
         .thenRun(() -> reachedMs.put(member, host.nowMs()));

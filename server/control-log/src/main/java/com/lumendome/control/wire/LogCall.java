@@ -3,7 +3,6 @@ package com.lumendome.control.wire;
 import com.lumendome.control.history.ControlState;
 import com.lumendome.control.history.LogChange;
 import com.lumendome.control.history.LogPosition;
-import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.host.Json;
 import com.lumendome.transport.http.Access;
 import java.util.List;

@@ -1,16 +1,14 @@
 package com.lumendome.control.wire;
 
-import com.lumendome.control.history.SnapshotBytes;
-import com.lumendome.control.history.LogDisk;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.history.LogDisk;
 import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.history.LogSnapshot;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import com.lumendome.control.history.SnapshotBytes;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,7 +32,10 @@ public final class LogFeed {
   private final Set<Held> held = new LinkedHashSet<>();
 
   public LogFeed(
-      LogHost host, LogDisk disk, Supplier<LogSnapshot> snapshot, Function<LogCall.Feed, FeedPage> pages) {
+      LogHost host,
+      LogDisk disk,
+      Supplier<LogSnapshot> snapshot,
+      Function<LogCall.Feed, FeedPage> pages) {
     this.host = host;
     this.disk = disk;
     this.pages = pages;

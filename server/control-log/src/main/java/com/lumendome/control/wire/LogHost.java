@@ -1,11 +1,11 @@
 package com.lumendome.control.wire;
 
-import java.util.concurrent.Callable;
 import com.lumendome.control.history.ControlState;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;

@@ -1,9 +1,9 @@
 package com.lumendome.control.wire;
 
-import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogChange;
+import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.history.LoggedChange;
 import io.microraft.RaftEndpoint;

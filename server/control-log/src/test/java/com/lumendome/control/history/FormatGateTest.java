@@ -1,6 +1,5 @@
 package com.lumendome.control.history;
 
-import com.lumendome.control.wire.LogExcerpt;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Tally;
+import com.lumendome.control.wire.LogExcerpt;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
@@ -158,7 +158,9 @@ class FormatGateTest {
   void anUpgradeIsUnfinishedUntilItsLastEntry() {
     beginAsRelease06();
     FormatGate.pass(this::propose).join().orThrow();
-    ControlState cutShort = new ControlState(List.of(), state.excerpt(List.of()).writeTo(SnapshotBytes.Writer.onHeap()));
+    ControlState cutShort =
+        new ControlState(
+            List.of(), state.excerpt(List.of()).writeTo(SnapshotBytes.Writer.onHeap()));
     FormatGate.finish(this::propose).join().orThrow();
 
     assertThat(cutShort.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isTrue();

@@ -35,7 +35,8 @@ class LogFileTest {
       file.seal();
       LogHistory history =
           new LogHistory(
-              new LogSnapshot(new LogPosition("c", 1, 4, 44), List.of("r1"), SnapshotBytes.of(new byte[9])));
+              new LogSnapshot(
+                  new LogPosition("c", 1, 4, 44), List.of("r1"), SnapshotBytes.of(new byte[9])));
       file.rewrite(history, 2);
       file.append(entry(5, 55));
       file.append(entry(6, 66));

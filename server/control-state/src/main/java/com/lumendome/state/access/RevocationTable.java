@@ -1,8 +1,8 @@
 package com.lumendome.state.access;
 
-import com.lumendome.control.StateImage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.control.StateImage;
 import com.lumendome.media.Digest;
 import java.io.DataInput;
 import java.io.DataOutput;

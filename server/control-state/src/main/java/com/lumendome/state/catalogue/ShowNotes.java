@@ -1,12 +1,12 @@
 package com.lumendome.state.catalogue;
 
-import com.lumendome.control.StateImage;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
+import com.lumendome.control.StateImage;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.VideoCodec;

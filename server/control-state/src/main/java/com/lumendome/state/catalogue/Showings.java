@@ -1,6 +1,5 @@
 package com.lumendome.state.catalogue;
 
-import com.lumendome.control.StateImage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -11,6 +10,7 @@ import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
+import com.lumendome.control.StateImage;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import java.io.DataInput;

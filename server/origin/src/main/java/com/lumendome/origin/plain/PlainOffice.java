@@ -1,13 +1,11 @@
 package com.lumendome.origin.plain;
 
-import com.lumendome.transport.http.ByteRoom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.about.PlainAccess;
 import com.lumendome.origin.storage.ShowList;
-import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.StorageThreads;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowNotes;
@@ -17,15 +15,12 @@ import com.lumendome.tickets.TicketJudge;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.ByteRange;
+import com.lumendome.transport.http.ByteRoom;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.PacedLink;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import com.lumendome.transport.http.Routes;
-import com.lumendome.transport.http.Turns;
-import java.io.Closeable;
-import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
@@ -36,7 +31,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
-import org.apache.commons.io.IOUtils;
 
 /**
  * Serves plain renditions as HLS, to anybody with a ticket. Every request for a playlist or a
@@ -205,7 +199,8 @@ public final class PlainOffice {
     PlainLadder ladder = ladders.get(folder.copy().folder());
     if (ladder == null) {
       ladder =
-          sender.read(request, show, folder::ladder)
+          sender
+              .read(request, show, folder::ladder)
               .orElseThrow(() -> new HttpError(503, "this origin lacks the plain rendition"));
       ladders.put(folder.copy().folder(), ladder);
     }

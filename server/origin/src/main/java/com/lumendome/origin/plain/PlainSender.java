@@ -68,8 +68,7 @@ final class PlainSender {
       int length = (int) Math.min(PIECE_BYTES, left);
       try {
         out.send(
-            length,
-            piece -> piece.put(read(request, show, PATIENCE_MS, () -> next(open, length))));
+            length, piece -> piece.put(read(request, show, PATIENCE_MS, () -> next(open, length))));
       } catch (HttpError afterTheStatusWent) {
         throw new IOException(afterTheStatusWent);
       }

@@ -1,9 +1,9 @@
 package com.lumendome.origin.sales;
 
-import java.util.concurrent.CompletionException;
 import com.lumendome.host.ThreadPriority;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
@@ -48,8 +48,7 @@ final class SigningThreads implements AutoCloseable {
         .gather(Gatherers.windowFixed(SLICE))
         .gather(
             Gatherers.mapConcurrent(
-                2 * THREADS,
-                (List<Integer> slice) -> onOwnThread(slice, ticket)))
+                2 * THREADS, (List<Integer> slice) -> onOwnThread(slice, ticket)))
         .flatMap(List::stream)
         .toList();
   }

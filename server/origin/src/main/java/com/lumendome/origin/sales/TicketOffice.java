@@ -1,7 +1,5 @@
 package com.lumendome.origin.sales;
 
-import com.lumendome.transport.http.Request;
-import java.util.function.IntFunction;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.Settings;
 import com.lumendome.keys.SigningSchedule;
@@ -24,6 +22,7 @@ import com.lumendome.tickets.SaleOrder;
 import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
@@ -39,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -178,8 +178,7 @@ public final class TicketOffice {
         .post(
             ISSUE_PATH,
             Access.TICKETS,
-            request ->
-                room.admit(request, makeRoom -> office.issue(request, makeRoom)));
+            request -> room.admit(request, makeRoom -> office.issue(request, makeRoom)));
   }
 
   private Signing readKeys(SigningSchedule schedule) {

@@ -20,7 +20,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -83,7 +82,8 @@ class PlainSenderTest {
   @Test
   void justSoManyFilesAreUnderWayAndFailuresTakeNoRoom() throws IOException {
     for (int i = 0; i < 3; i++) {
-      assertThatThrownBy(() -> sender.send(from(GONE), "show", () -> open(new ByteArrayInputStream(file))))
+      assertThatThrownBy(
+              () -> sender.send(from(GONE), "show", () -> open(new ByteArrayInputStream(file))))
           .hasMessageContaining("hung up");
     }
     List<Response> underWay = Stream.generate(this::send).limit(PlainSender.MOST_FILES).toList();
@@ -123,7 +123,8 @@ class PlainSenderTest {
       List<Future<byte[]>> files =
           Stream.generate(
                   () ->
-                      players.submit(() -> rig.operator.call("origin1", "GET", "/film", new byte[0])))
+                      players.submit(
+                          () -> rig.operator.call("origin1", "GET", "/film", new byte[0])))
               .limit(viewers)
               .toList();
       await().atMost(OriginRig.WAIT).until(() -> opened.get() == viewers);

@@ -29,7 +29,11 @@ class AnswerTurnsTest {
     Runnable buy = () -> unread.add(sell(TicketOffice.MAX_BATCH, length));
     List<Thread> buyers = Stream.generate(() -> Thread.startVirtualThread(buy)).limit(40).toList();
     await()
-        .until(() -> buyers.stream().allMatch(it -> !it.isAlive() || it.getState() == Thread.State.WAITING) && unread.size() >= atOnce);
+        .until(
+            () ->
+                buyers.stream()
+                        .allMatch(it -> !it.isAlive() || it.getState() == Thread.State.WAITING)
+                    && unread.size() >= atOnce);
 
     assertThat(unread).hasSize(atOnce);
     assertThat(sell(200, length).status()).isEqualTo(200);

@@ -3,7 +3,9 @@ package com.lumendome.transport.http;
 import java.io.Closeable;
 import java.util.concurrent.Semaphore;
 
-/** Bounds the memory that one kind of request holds while it is under way. Any thread may use it. */
+/**
+ * Bounds the memory that one kind of request holds while it is under way. Any thread may use it.
+ */
 public final class ByteRoom {
   /** Room that was taken. */
   public interface Held extends Closeable {

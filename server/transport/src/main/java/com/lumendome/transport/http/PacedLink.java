@@ -1,8 +1,6 @@
 package com.lumendome.transport.http;
 
 import com.lumendome.transport.pacing.FetchClass;
-import java.util.concurrent.atomic.AtomicLong;
-import java.io.IOException;
 import com.lumendome.transport.pacing.SendQueue;
 import com.lumendome.transport.pacing.SourceLoad;
 import com.lumendome.transport.pacing.Urgency;
@@ -10,6 +8,7 @@ import com.lumendome.transport.peers.Network;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
+import java.io.IOException;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.DoubleSupplier;
@@ -74,8 +73,7 @@ public final class PacedLink {
     if (Double.isInfinite(rate)) {
       return Response.after(CompletableFuture.completedFuture(answer));
     }
-    Urgency urgency =
-        request.header(Urgency.HEADER).map(Urgency::parse).orElse(Urgency.AT_ONCE);
+    Urgency urgency = request.header(Urgency.HEADER).map(Urgency::parse).orElse(Urgency.AT_ONCE);
     Turn turn = new Turn(request.caller(), () -> paced(answer, bytes, rate));
     synchronized (this) {
       queue.useRate(rate);

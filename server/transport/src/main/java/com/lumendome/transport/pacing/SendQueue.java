@@ -191,7 +191,8 @@ public final class SendQueue {
         entry.asker.reassure();
       }
       endUs += sendingUs(entry.bytes);
-      boolean refusable = entry.rank() != FetchClass.BASE_DUE && entry.asker.mayBeRefused() && kept.add(entry);
+      boolean refusable =
+          entry.rank() != FetchClass.BASE_DUE && entry.asker.mayBeRefused() && kept.add(entry);
       while (refusable && endUs - sendingUs(entry.bytes) > (double) entry.startByUs) {
         refused.add(kept.remove());
         endUs -= sendingUs(refused.getLast().bytes);

@@ -2,7 +2,6 @@ package com.lumendome.transport.peers;
 
 import com.lumendome.transport.http.ByteRoom;
 import io.netty.channel.Channel;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /**
@@ -13,7 +12,8 @@ import java.util.function.Consumer;
  * @param bodies for the large bodies of requests that are being worked on
  * @param answers for large answers which callers have yet to read
  */
-public record PortBounds(ConnectionBudget idle, ConnectionBudget requests, ByteRoom bodies, ByteRoom answers) {
+public record PortBounds(
+    ConnectionBudget idle, ConnectionBudget requests, ByteRoom bodies, ByteRoom answers) {
   /** Each is an eighth of the heap that an origin has for its own work. */
   public static final int REQUEST_BYTES = 64 << 20;
 
