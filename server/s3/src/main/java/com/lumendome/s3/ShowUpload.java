@@ -2,6 +2,7 @@ package com.lumendome.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.state.catalogue.Recipe;
 import com.lumendome.media.Manifest;
 import com.lumendome.origin.storage.CopyLabel;
 import com.lumendome.origin.storage.StoredCopy;
@@ -85,6 +86,9 @@ public record ShowUpload(
     CopyLabel label = CopyLabel.unrequested();
     for (FilmCoding film : source.films()) {
       copy.writeFilm(film, source.describe(manifest, label.date()).withoutTwin());
+    }
+    for (Recipe recipe : source.recipe().stream().toList()) {
+      copy.writeRecipe(recipe);
     }
     copy.label(label);
     sent += send(List.of("manifest"), Map.of());

@@ -1,5 +1,9 @@
 package com.lumendome.storefront;
 
+import com.lumendome.state.catalogue.Version;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.CrowdMap;
@@ -54,23 +58,28 @@ final class HeatMaps {
     }
     try (Closeable _ = turns.take()) {
       long index = inquiry.catchUp();
-      ShowEntry show = inquiry.show(request.path("show"));
+      Version version = inquiry.version(request.path("show"));
+      ShowEntry show = version.show();
       int untilS = Math.min(askedUntilS, show.seconds());
       ClusterFile cluster = inquiry.cluster();
       StoreGroups groups = new StoreGroups(cluster.openTraceIds());
+      List<Digest> ids = version.soldUnder().stream().map(Digest::parse).toList();
       Set<String> failed = ConcurrentHashMap.newKeySet();
       try (OperatorClient client = inquiry.client(cluster, SILENCE)) {
-        List<Second> maps =
+        Map<Integer, Second> maps =
             IntStream.range(fromS / MapWindow.SEGMENTS, Math.ceilDiv(untilS, MapWindow.SEGMENTS))
-                .mapToObj(number -> new MapWindow(Digest.parse(show.id()), number))
+                .boxed()
+                .flatMap(number -> ids.stream().map(id -> new MapWindow(id, number)))
                 .gather(
                     Gatherers.mapConcurrent(
                         WINDOWS_AT_ONCE,
                         (MapWindow it) -> fetch(client, groups.forWindow(it), failed, it, index)))
                 .flatMap(List::stream)
                 .filter(second -> second.atS >= fromS && second.atS < untilS)
-                .toList();
-        return Response.json(new Heat(show.id(), show.title(), show.seconds(), maps));
+                // Viewers of a twin that was sold alone give the seconds that the show lacks.
+                .collect(Collectors.toMap(Second::atS, it -> it, (own, _) -> own, TreeMap::new));
+        return Response.json(
+            new Heat(show.id(), show.title(), show.seconds(), List.copyOf(maps.values())));
       }
     }
   }

@@ -5,7 +5,7 @@ import com.lumendome.control.ControlLog;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.catalogue.ShowCatalogue;
-import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.catalogue.Version;
 import com.lumendome.state.map.MapState;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.transport.client.OperatorClient;
@@ -32,12 +32,8 @@ record Inquiry(Node node, NodeAccess access) {
     return OperatorClient.asNode(cluster, node.id(), silence);
   }
 
-  /** By its id, or the version that its title stands for. It may have been unpublished since. */
-  ShowEntry show(String idOrTitle) {
-    ShowCatalogue catalogue = log().part(ShowCatalogue.KIND);
-    return catalogue
-        .onSale(idOrTitle)
-        .or(() -> catalogue.named(idOrTitle).stream().min(ShowEntry.NEWEST_FIRST))
-        .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+  /** It may have been unpublished since. */
+  Version version(String idOrTitle) {
+    return log().part(ShowCatalogue.KIND).version(idOrTitle).orElseThrow(() -> new HttpError(404, "no show has this id or title"));
   }
 }

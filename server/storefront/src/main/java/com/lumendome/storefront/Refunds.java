@@ -50,7 +50,7 @@ final class Refunds {
 
   private List<String> ids(String show) {
     try {
-      return new CatalogueClient(inquiry.log()).ids(show);
+      return new CatalogueClient(inquiry.log()).toRevoke(show);
     } catch (BadInputException unknown) {
       throw new HttpError(404, "no show has this id or title");
     }

@@ -1,5 +1,6 @@
 package com.lumendome.storefront;
 
+import com.lumendome.state.catalogue.Version;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -50,9 +51,16 @@ final class ViewingReports {
         ViewingQuery.of(request.takingOnly("viewer", "show", "since", "until", "page"));
     try (Closeable _ = turns.take()) {
       inquiry.catchUp();
+      // A title stands for all its versions, and an AV1 id for all who got that show.
+      Optional<Version> version =
+          Optional.of(query.show())
+              .filter(show -> !show.isEmpty())
+              .map(inquiry::version)
+              .filter(it -> it.show().id().equalsIgnoreCase(query.show()));
       ClusterFile cluster = inquiry.cluster();
       try (OperatorClient client = inquiry.client(cluster, ViewingQuery.TIMEOUT)) {
-        return Response.json(page(sites(cluster, client), query));
+        Sites all = sites(cluster, client);
+        return Response.json(page(version.map(it -> only(it, all)).orElse(all), query));
       }
     }
   }
@@ -61,14 +69,15 @@ final class ViewingReports {
     ViewingQuery span = ViewingQuery.of(request.takingOnly("since", "until"));
     try (Closeable _ = turns.take()) {
       inquiry.catchUp();
-      ShowEntry show = inquiry.show(request.path("show"));
+      Version version = inquiry.version(request.path("show"));
+      ShowEntry show = version.show();
       SongPlays plays =
           new SongPlays(show, inquiry.log().part(ShowNotes.KIND).of(show.id()).songs());
       ClusterFile cluster = inquiry.cluster();
       try (OperatorClient client = inquiry.client(cluster, ViewingQuery.TIMEOUT)) {
         ViewingQuery query = new ViewingQuery("", show.id(), span.sinceMs(), span.untilMs());
         for (String next = Slice.ALL.toString(); next != null; ) {
-          Page page = page(sites(cluster, client), query.among(Slice.parse(next)));
+          Page page = page(only(version, sites(cluster, client)), query.among(Slice.parse(next)));
           plays.add(page, span.sinceMs());
           next = page.next;
         }
@@ -96,6 +105,17 @@ final class ViewingReports {
         found.get().records(),
         found.get().failures(),
         slice.next().map(Slice::toString).orElse(null));
+  }
+
+  /** Answers with the viewings of this version's tickets, in either codec. */
+  static Sites only(Version version, Sites sites) {
+    return query -> {
+      Optional<FoundViewings> all = Optional.of(new FoundViewings(List.of(), List.of()));
+      for (String id : version.soldUnder()) {
+        all = all.flatMap(some -> sites.ask(query.forShow(id)).map(it -> some.and(it.soldAs(id))));
+      }
+      return all;
+    };
   }
 
   private Sites sites(ClusterFile cluster, OperatorClient client) {

@@ -4,6 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.state.catalogue.Version;
+import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.CatalogueClient;
+import com.lumendome.state.catalogue.CatalogueChange;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.media.VideoCodec;
+import java.time.Instant;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.node.ObjectNode;
 import com.lumendome.edge.viewings.archive.FoundViewings;
 import com.lumendome.edge.viewings.archive.ViewingQuery;
 import com.lumendome.edge.viewings.archive.ViewingQuery.Slice;
@@ -70,6 +82,46 @@ class ViewingReportsTest {
             new SongPlays.Count("Long", 0, 300, 2, 359, Map.of("NO", 1L, "SE", 1L)),
             new SongPlays.Count("Short", 300, 320, 2, 39, Map.of("NO", 1L, "SE", 1L)));
     assertThat(plays.report().uncounted()).isOne();
+  }
+
+  @Test
+  void eachViewingOfASharedTwinCountsForOneVersion() {
+    MemoryLog log = new MemoryLog();
+    String twin = sell(log, "a", VideoCodec.AV1);
+    String old = sell(log, "b", VideoCodec.H264);
+    String newer = sell(log, "c", VideoCodec.H264);
+    List<ViewingRecord> held =
+        List.of(
+            viewing("alone", twin, null),
+            viewing("old", old, null),
+            viewing("old in AV1", twin, old),
+            viewing("new in AV1", twin, newer));
+    Function<String, Stream<String>> viewersOf =
+        id -> {
+          Version version = log.part(ShowCatalogue.KIND).version(id).orElseThrow();
+          return ViewingReports.page(ViewingReports.only(version, sites(held, 9)), ALL)
+              .viewings()
+              .stream()
+              .map(ViewingRecord::viewer);
+        };
+
+    assertThat(viewersOf.apply(old)).containsExactlyInAnyOrder("old", "old in AV1");
+    assertThat(viewersOf.apply(newer)).containsExactlyInAnyOrder("alone", "new in AV1");
+  }
+
+  private static String sell(MemoryLog log, String digit, VideoCodec codec) {
+    String id = digit.repeat(64);
+    FilmCoding film = new FilmCoding("film", codec);
+    new CatalogueClient(log)
+        .commit(
+            new CatalogueChange.Sell(
+                new CatalogueChange.Copy(id, "Encore", 9, 1, Instant.EPOCH, id, film), false));
+    return id;
+  }
+
+  private static ViewingRecord viewing(String viewer, String cid, @Nullable String sold) {
+    ObjectNode record = Json.MAPPER.valueToTree(line(viewer, 0, "[]", "NO"));
+    return Json.MAPPER.treeToValue(record.put("cid", cid).put("sold", sold), ViewingRecord.class);
   }
 
   private static ViewingReports.Sites sites(List<ViewingRecord> held, int mostLines) {

@@ -63,7 +63,7 @@ class LateTwinTest {
 
       CatalogueChange.Copy encoded =
           new CatalogueChange.Copy(
-              TWIN, "encore", 2, 1, Instant.now(), TWIN, twin, rule, List.of());
+              TWIN, "encore", 2, 1, Instant.now(), TWIN, twin, rule, List.of(), null);
       assertThatThrownBy(() -> publication.sell(encoded, false)).hasMessageContaining("--av1-only");
       catalogue.commit(
           new CatalogueChange.Requested(List.of(new CatalogueChange.Offer(encoded, 0))));

@@ -282,6 +282,25 @@ class ConcertIT {
     }
   }
 
+  @Test
+  void aMixOfTheWholeFilmFollowsEarlierCuts() throws Exception {
+    publish("remix", "--from=oslo", "--keep-seconds=0-4,8-");
+    publish("remix", "--from=remix", "--keep-seconds=4-");
+    // Only the seconds from 12 on are heard, which are the show's from 4 on.
+    make("late.flac", TONE.formatted(PITCH) + " -af volume=0:enable=lt(t\\,12) -f flac");
+
+    String id = publish("remix", "--from=remix", "--new-sound=" + folder.resolve("late.flac"));
+
+    ShortBuffer heard = sound(show(id), IntStream.range(0, 8));
+    assertThat(
+            IntStream.range(0, 8)
+                .filter(
+                    second ->
+                        IntStream.range(24_000, 25_000)
+                            .anyMatch(at -> heard.get(second * 48_000 + at) > 8_000)))
+        .containsExactly(4, 5, 6, 7);
+  }
+
   /**
    * How far the sound strays, within half a millisecond, from a steady tone of the film's pitch.
    */

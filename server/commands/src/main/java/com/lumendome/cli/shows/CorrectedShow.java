@@ -1,22 +1,20 @@
 package com.lumendome.cli.shows;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.control.ControlView;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
-import com.lumendome.node.about.Captions;
-import com.lumendome.origin.about.AboutDraft;
 import com.lumendome.origin.about.AboutFolder;
+import com.lumendome.origin.storage.CopyLabel;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.StoredCopy;
+import com.lumendome.packager.correct.CorrectionSource;
 import com.lumendome.packager.correct.Cut;
 import com.lumendome.packager.correct.SourceShow;
 import com.lumendome.state.catalogue.About;
-import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Premise;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.ShowNotes;
@@ -24,54 +22,94 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The show that {@code publish --from} names.
+ * The show that {@code publish --from} names, as it is stored.
  *
  * @param encodings the one that is sold, and then any twin
- * @param about its notes, with every edit if the log can be asked
+ * @param film what it was made from, by which it is known as a twin
+ * @param earlierCuts see {@link CorrectionSource}
+ * @param sales see {@link Premise#onSale}
  */
-record CorrectedShow(List<SourceShow> encodings, About about) {
-  static CorrectedShow find(String idOrTitle, ShowStorage storage, Publication publication)
-      throws IOException {
-    Optional<ControlView> log = publication.view();
-    List<StoredCopy> copies =
-        log.isPresent()
-            ? onSale(idOrTitle, storage, log.get().part(ShowCatalogue.KIND))
-            : stored(idOrTitle, storage);
-    List<SourceShow> encodings = new ArrayList<>();
-    for (StoredCopy copy : copies) {
-      encodings.add(SourceShow.of(copy));
-    }
-    StoredCopy sold = copies.getFirst();
-    About edits =
-        log.map(it -> it.part(ShowNotes.KIND).of(StoredCopy.idOf(sold.folder())))
-            .orElse(About.NONE);
-    return new CorrectedShow(encodings, edits.over(new AboutFolder(sold).offer()));
-  }
+record CorrectedShow(
+    List<SourceShow> encodings,
+    Optional<String> film,
+    List<Cut> earlierCuts,
+    Map<String, String> sales) {
+  /** Its notes at some moment, and the premise of a correction that carries them over. */
+  record Notes(About about, Premise premise) {}
 
-  private static List<StoredCopy> onSale(
-      String idOrTitle, ShowStorage storage, ShowCatalogue catalogue) throws IOException {
-    ShowEntry show =
-        catalogue.onSale(idOrTitle).orElseThrow(() -> CatalogueClient.unknown(idOrTitle));
+  /** The arguments are those of {@link CorrectionSource#find}. */
+  static CorrectedShow find(
+      String from,
+      String title,
+      @Nullable String kept,
+      Optional<Digest> sound,
+      ShowStorage storage,
+      Publication publication)
+      throws IOException {
+    Optional<ShowCatalogue> known = publication.catalogue();
+    if (known.isEmpty()) {
+      publication.requireNoSilentLog();
+      List<StoredCopy> copies = stored(from, storage);
+      requireNoLog(copies.getFirst(), kept != null && from.equals(title));
+      return of(copies, List.of(), List.of(), Map.of());
+    }
+    ShowCatalogue catalogue = known.get();
+    CorrectionSource source = CorrectionSource.find(catalogue, from, title, kept, sound);
+    ShowEntry show = source.show();
+    if (source.isRepeat()) {
+      publication.note(
+          "the title has this correction already, so it is made again from its source, "
+              + show.id());
+    }
     List<StoredCopy> copies = new ArrayList<>();
     for (ShowEntry encoding :
         Stream.concat(Stream.of(show), catalogue.twinOf(show).stream()).toList()) {
-      StoredCopy copy =
-          storage instanceof FolderStorage shows
-              ? shows.placeOf(Digest.parse(encoding.id()))
-              : new StoredCopy(storage, encoding.folder());
-      if (copy.title().isEmpty()) {
+      copies.add(copyOf(encoding, storage));
+      if (copies.getLast().title().isEmpty()) {
         throw new BadInputException(
             "%s lacks the show %s; run this where it is stored, perhaps with --origin"
                 .formatted(storage.name(), encoding.id()));
       }
-      copies.add(copy);
     }
-    return copies;
+    List<String> titles = from.equals(show.title()) ? List.of(title, from) : List.of(title);
+    return of(copies, show.sources(), source.earlierCuts(), Premise.sales(catalogue, titles));
+  }
+
+  private static CorrectedShow of(
+      List<StoredCopy> copies, List<String> films, List<Cut> cuts, Map<String, String> sales)
+      throws IOException {
+    List<SourceShow> encodings = new ArrayList<>();
+    for (StoredCopy copy : copies) {
+      encodings.add(SourceShow.of(copy));
+    }
+    Stream<String> stated = copies.getFirst().films().stream().map(FilmCoding::source);
+    return new CorrectedShow(
+        encodings, Stream.concat(stated, films.stream()).findFirst(), cuts, sales);
+  }
+
+  static StoredCopy copyOf(ShowEntry show, ShowStorage storage) throws IOException {
+    return storage instanceof FolderStorage shows
+        ? shows.placeOf(Digest.parse(show.id()))
+        : new StoredCopy(storage, show.folder());
+  }
+
+  /** Only the log knows a show's edits, and whether a title has a cut already. */
+  private static void requireNoLog(StoredCopy source, boolean cutsTitle) throws IOException {
+    if (source.label().filter(CopyLabel::requested).isEmpty()) {
+      throw new IOException(
+          "nothing was changed, since only the control log has this show's notes. Run this with the operator's credential while the cluster runs");
+    }
+    if (cutsTitle && source.recipe().isPresent()) {
+      throw new BadInputException(
+          "this show may have that cut already; start the cluster, or name the show by its id");
+    }
   }
 
   /** Only the log knows which of several versions is on sale. */
@@ -112,23 +150,19 @@ record CorrectedShow(List<SourceShow> encodings, About about) {
     return encodings.getFirst().copy();
   }
 
-  /** Its notes as they are after the cut, but for the thumbnails. */
-  AboutDraft notesAfter(Cut cut) throws IOException {
-    AboutDraft draft = new AboutDraft();
-    if (!about.songs().isEmpty()) {
-      draft.songs(cut.of(about.songs()));
+  Notes notes(Publication publication) throws IOException {
+    String id = StoredCopy.idOf(sold().folder());
+    Optional<ControlView> log = publication.view();
+    if (log.isEmpty() && !sales.isEmpty()) {
+      throw new IOException(
+          "the correction is not on sale, since the control log does not answer. Repeat the command once it does");
     }
-    for (String language : about.languages()) {
-      String text = new String(file(about.captionsIn(language).orElseThrow()), UTF_8);
-      draft.captions(language, cut.of(Captions.parse(text)));
-    }
-    if (about.posterFile().isPresent()) {
-      draft.poster(file(about.posterFile().get()));
-    }
-    return draft;
+    About inLog = log.map(it -> it.part(ShowNotes.KIND).of(id)).orElse(About.NONE);
+    About stored = new AboutFolder(sold()).offer();
+    return new Notes(inLog.over(stored), Premise.of(id, sales, inLog, stored));
   }
 
-  private byte[] file(String name) throws IOException {
+  byte[] file(String name) throws IOException {
     return new AboutFolder(sold())
         .file(name)
         .orElseThrow(

@@ -1,5 +1,7 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.state.catalogue.Premise;
+import com.lumendome.control.Outcome;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlView;
@@ -94,14 +96,14 @@ final class Publication implements AutoCloseable {
       logFailure = String.valueOf(e.getMessage());
       return Optional.empty();
     }
-    view.ifPresent(it -> it.require(Format.OF_0_7, "publishing"));
+    view.ifPresent(it -> it.require(Format.NEWEST, "publishing"));
     return view;
   }
 
   /** The prefix that a bucket must take this show under. */
   String folderIn(ShowStorage bucket, String id) throws IOException {
     Optional<ShowEntry> known =
-        catalogue().map(it -> it.listing(id)).filter(it -> !it.equals(ShowEntry.unknown(id)));
+        catalogue().map(it -> it.listing(id)).filter(ShowEntry::isKnown);
     return known.isPresent()
         ? known.get().folder()
         : bucket.foldersOf(id).stream()
@@ -182,13 +184,7 @@ final class Publication implements AutoCloseable {
   /** The same with notes, which origins find in the copy if the log does not get them from here. */
   void commit(ShowStorage storage, Copy copy, AboutDraft draft) throws IOException {
     StoredCopy stored = new StoredCopy(storage, copy.folder());
-    try {
-      if (copy.film() != null) {
-        Stills.addThumbnails(stored, draft);
-      }
-    } catch (Ffmpeg.Failure e) {
-      notes.accept("the show gets no thumbnails, since ffmpeg says: " + e.getMessage());
-    }
+    addThumbnails(stored, draft);
     new AboutFolder(stored).publish(draft);
     commit(storage, copy);
     if (committed && !draft.about().equals(About.NONE)) {
@@ -196,51 +192,120 @@ final class Publication implements AutoCloseable {
     }
   }
 
+  /** Adds thumbnails to the notes, unless the show is synthetic. */
+  void addThumbnails(StoredCopy stored, AboutDraft draft) throws IOException {
+    try {
+      Stills.addThumbnails(stored, draft);
+    } catch (Ffmpeg.Failure e) {
+      notes.accept("the show gets no thumbnails, since ffmpeg says: " + e.getMessage());
+    }
+  }
+
   /** Puts a copy that this command has stored on sale, or leaves a request and says why. */
   void commit(ShowStorage storage, Copy copy) throws IOException {
-    LatestPublish latest = new LatestPublish(storage);
-    ShowEntry seen = catalogue().map(it -> it.listing(copy.id())).orElse(null);
-    if (seen == null) {
-      latest.request(copy.folder(), ShowEntry.unknown(copy.id()));
+    commit(storage, List.of(copy), new CatalogueChange.Sell(copy, storage.isBucket()), null);
+  }
+
+  /** The same for a correction and its twin, which go on sale together. */
+  void commit(ShowStorage storage, CatalogueChange.Correct correction) throws IOException {
+    try {
+      commit(storage, correction.copies(), correction, correction.premise());
+    } catch (BadInputException refused) {
+      throw new IOException(
+          "%s. Repeat the command to correct what is on sale now; 'lumen shows' names any copy that is left over"
+              .formatted(refused.getMessage()),
+          refused);
+    }
+  }
+
+  private void commit(
+      ShowStorage storage, List<Copy> copies, CatalogueChange change, @Nullable Premise premise)
+      throws IOException {
+    Optional<ControlView> log = view();
+    Optional<ShowCatalogue> seen = log.map(it -> it.part(ShowCatalogue.KIND));
+    if (log.isEmpty()) {
+      request(storage, copies, seen, premise);
       if (logFailure != null) {
         throw stillPending(logFailure);
       }
       notes.accept(
-          "the show is stored, and not on sale yet, since %s. An origin publishes it on finding it. One that was unpublished needs 'publish --keep' as well"
+          "the show is stored, and not on sale yet, since %s. An origin publishes it on finding it%s. One that was unpublished needs 'publish --keep' as well"
               .formatted(
                   clients.isEmpty()
                       ? "this machine has no operator's credential"
-                      : "no node answers"));
+                      : "no node answers",
+                  premise == null ? "" : ", unless its source's notes were edited"));
       return;
     }
-    // Origins that have seen the copy can sell it from the moment of the commit.
-    OriginClient.Sightings look = lookPatiently(copy);
-    if (!storage.isBucket()) {
-      if (seen.sellable()
-          && !isBeingChecked(copy.id(), look)
-          && look.whole().stream().noneMatch(it -> it.date().equals(copy.date()))) {
-        requireSilentServer(storage, look);
-      }
-      // To commit a show that no origin holds would stop the sales of its title.
-      if (look.whole().isEmpty()) {
-        latest.request(copy.folder(), seen);
+    copyInheritedFiles(storage, copies.getFirst(), log.get());
+    for (Copy copy : copies) {
+      if (!isHeld(storage, copy, seen.orElseThrow().listing(copy.id()))) {
+        request(storage, copies, seen, premise);
         notes.accept(
             "the show is written, and not on sale yet, since no origin lists it. Copy it to an origin's folder, or see 'lumen status'");
         return;
       }
     }
     try {
-      latest.note(sell(copy, storage.isBucket()).published());
+      new LatestPublish(storage).note(sell(copies.getFirst(), change).published());
     } catch (LogUnavailableException e) {
-      latest.request(copy.folder(), seen);
+      request(storage, copies, seen, premise);
       throw stillPending(String.valueOf(e.getMessage()));
     } catch (BadInputException lacksTwin) {
-      if (copy.withoutTwin() != Av1Rule.NEVER) {
+      if (premise != null || copies.getFirst().withoutTwin() != Av1Rule.NEVER) {
         throw lacksTwin;
       }
       // The twin may be on its way.
-      latest.request(copy.folder(), seen);
+      request(storage, copies, seen, null);
       throw new IOException(lacksTwin.getMessage(), lacksTwin);
+    }
+  }
+
+  /** A twin's comes first, since it waits for its show, which would go on sale without it. */
+  private static void request(
+      ShowStorage storage, List<Copy> copies, Optional<ShowCatalogue> seen, @Nullable Premise premise)
+      throws IOException {
+    for (Copy copy : copies.reversed()) {
+      new LatestPublish(storage)
+          .request(
+              copy.folder(),
+              seen.map(it -> it.listing(copy.id())).orElse(ShowEntry.unknown(copy.id())),
+              copy.recipe() == null ? null : premise);
+    }
+  }
+
+  /** To commit a show that no origin holds would stop the sales of its title. */
+  private boolean isHeld(ShowStorage storage, Copy copy, ShowEntry seen) throws IOException {
+    // Origins that have seen the copy can sell it from the moment of the commit.
+    OriginClient.Sightings look = lookPatiently(copy);
+    if (storage.isBucket()) {
+      return true;
+    }
+    if (seen.sellable()
+        && !isBeingChecked(copy.id(), look)
+        && look.whole().stream().noneMatch(it -> it.date().equals(copy.date()))) {
+      requireSilentServer(storage, look);
+    }
+    return !look.whole().isEmpty();
+  }
+
+  /**
+   * The copy will have the notes of its film's other encodings. Origins would copy their files too,
+   * but those shows may be unpublished the next moment.
+   */
+  private static void copyInheritedFiles(ShowStorage storage, Copy copy, ControlView log)
+      throws IOException {
+    FilmCoding film = copy.film();
+    AboutFolder own = new AboutFolder(new StoredCopy(storage, copy.folder()));
+    for (ShowEntry other : log.part(ShowCatalogue.KIND).named(copy.title())) {
+      if (film != null && other.sellable() && other.isOf(film) && !other.id().equals(copy.id())) {
+        AboutFolder theirs = new AboutFolder(CorrectedShow.copyOf(other, storage));
+        for (String name : log.part(ShowNotes.KIND).of(other.id()).shared().files()) {
+          for (byte[] bytes : theirs.file(name).stream().toList()) {
+            own.add(bytes);
+          }
+        }
+      }
     }
   }
 
@@ -249,9 +314,12 @@ final class Publication implements AutoCloseable {
    * of reach.
    */
   ShowEntry sell(Copy copy, boolean inBucket) throws IOException {
+    return sell(copy, new CatalogueChange.Sell(copy, inBucket));
+  }
+
+  private ShowEntry sell(Copy copy, CatalogueChange change) throws IOException {
     Clients up = clients.orElseThrow();
-    CatalogueClient.Done done =
-        new CatalogueClient(up.log).commit(new CatalogueChange.Sell(copy, inBucket));
+    CatalogueClient.Done done = new CatalogueClient(up.log).commit(change);
     ShowEntry show = done.entries().getFirst();
     if (!show.sellable() || !show.copies().contains(copy.date())) {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
@@ -265,15 +333,35 @@ final class Publication implements AutoCloseable {
           .inDoubt()
           .forEach(why -> notes.accept("not yet known to " + why));
     }
+    catalogue().ifPresent(now -> tellOfOtherVersions(show, now, nodes));
+    return show;
+  }
+
+  private void tellOfOtherVersions(ShowEntry show, ShowCatalogue catalogue, AccessClient nodes) {
+    catalogue
+        .version(show.title())
+        .filter(sold -> sold.encodings().stream().noneMatch(it -> it.id().equals(show.id())))
+        .ifPresent(
+            sold ->
+                notes.accept(
+                    "the title goes on selling its later version %s. If that is a correction, repeat it to bring it any new twin or rendition. To sell this show instead, unpublish that id"
+                        .formatted(sold.show().id())));
     List<Show> versions =
-        catalogue().map(it -> it.named(copy.title())).orElse(List.of()).stream()
-            .filter(ShowEntry::sellable)
-            .map(Show::of)
-            .toList();
+        catalogue.named(show.title()).stream().filter(ShowEntry::sellable).map(Show::of).toList();
     if (versions.size() > 1) {
       SoldVersion.among(versions, nodes.survey()).forEach(sold -> notes.accept(sold.notice()));
     }
-    return show;
+  }
+
+  /** For work that needs the log unless the cluster is stopped. */
+  void requireNoSilentLog() {
+    if (logFailure != null) {
+      throw new Outcome.NotCommitted(logFailure).failure();
+    }
+  }
+
+  void note(String note) {
+    notes.accept(note);
   }
 
   /** Whether a show has been put on sale. */

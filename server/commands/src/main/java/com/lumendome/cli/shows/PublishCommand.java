@@ -1,5 +1,8 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CatalogueChange;
+import com.lumendome.packager.correct.CarriedNotes;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -225,45 +228,63 @@ public final class PublishCommand implements Callable<Integer> {
     return draft;
   }
 
-  /** Returns the show that is sold. Its twin follows, once all that could be refused has passed. */
+  /** Returns the show that tickets name. Nothing goes on sale until its twin is made too. */
   private Copy correct(
       String from, ClusterFile cluster, ShowStorage storage, Publication publication)
       throws IOException {
-    CorrectedShow old = CorrectedShow.find(from, storage, publication);
-    int length = old.encodings().getFirst().manifest().segments();
-    Cut cut = correction.kept == null ? Cut.none(length) : Cut.parse(correction.kept, length);
-    Optional<NewSound> sound =
+    Optional<NewSound> given =
         correction.sound == null
             ? Optional.empty()
             : Optional.of(
                 NewSound.probe(correction.sound, film.layout(), film.rates(), this::note));
-    Optional<String> source = old.sold().films().stream().findFirst().map(FilmCoding::source);
+    CorrectedShow old =
+        CorrectedShow.find(
+            from, title, correction.kept, given.map(NewSound::digest), storage, publication);
+    Cut cut = Cut.parse(correction.kept, old.encodings().getFirst().manifest().segments());
+    Optional<NewSound> sound = given.map(it -> it.after(old.earlierCuts()));
     List<Correction> makers =
-        old.encodings().stream().map(it -> new Correction(it, title, cut, sound, source)).toList();
-    AboutDraft notes = old.notesAfter(cut);
-    PlainCorrection rendition = old.about().plain() ? new PlainCorrection(old.sold(), cut) : null;
+        old.encodings().stream()
+            .map(it -> new Correction(it, title, cut, sound, old.film()))
+            .toList();
+    PlainCorrection rendition =
+        old.notes(publication).about().plain() ? new PlainCorrection(old.sold(), cut) : null;
     List<Copy> made = new ArrayList<>();
     for (Correction maker : makers) {
       Av1Rule rule = made.isEmpty() ? rule(maker, storage, publication) : Av1Rule.NEVER;
-      Copy copy =
+      made.add(
           storage instanceof S3Storage store
               ? correctInBucket(maker, rule, cluster, store, publication)
-              : write(maker, (FolderStorage) storage, rule);
-      if (made.isEmpty() && rendition != null) {
-        FolderStorage shelf =
-            storage instanceof FolderStorage shows
-                ? shows
-                : new FolderStorage(LocalLeftovers.uploadFolder(cluster));
-        String work = (storage.isBucket() ? "" : copy.folder() + "/") + ".plain-" + copy.id();
-        if (rendition.addTo(
-            new StoredCopy(storage, copy.folder()), maker.isRetitling(), shelf, work)) {
-          notes.hasPlainRendition();
-        }
-      }
-      publication.commit(storage, copy, made.isEmpty() ? notes : new AboutDraft());
-      made.add(copy);
+              : write(maker, (FolderStorage) storage, rule));
     }
-    return made.getFirst();
+    Copy copy = made.getFirst();
+    StoredCopy stored = new StoredCopy(storage, copy.folder());
+    Recipe recipe = makers.getFirst().describe();
+    if (!recipe.from().equals(copy.id())) {
+      stored.writeRecipe(recipe);
+      made.set(0, copy.madeBy(recipe));
+    }
+    AboutDraft own = new AboutDraft();
+    if (rendition != null) {
+      FolderStorage shelf =
+          storage instanceof FolderStorage shows
+              ? shows
+              : new FolderStorage(LocalLeftovers.uploadFolder(cluster));
+      String work = (storage.isBucket() ? "" : copy.folder() + "/") + ".plain-" + copy.id();
+      if (rendition.addTo(stored, makers.getFirst().isRetitling(), shelf, work)) {
+        own.hasPlainRendition();
+      }
+    }
+    publication.addThumbnails(stored, own);
+    // Read again after the work, which may have waited for hours.
+    CorrectedShow.Notes notes = old.notes(publication);
+    AboutDraft carried = CarriedNotes.after(cut, notes.about(), old::file);
+    new AboutFolder(stored).publish(own);
+    new AboutFolder(stored).publish(carried);
+    publication.commit(
+        storage,
+        new CatalogueChange.Correct(
+            made, storage.isBucket(), carried.about().over(own.about()), notes.premise()));
+    return copy;
   }
 
   private Copy correctInBucket(

@@ -31,10 +31,14 @@ record ViewingSearch(Function<String, FoundViewings> sites, CatalogueClient cata
         }
         found =
             ids.stream()
-                .flatMap(id -> catalogue.ids(id).stream())
-                .distinct()
                 .filter(id -> !id.equalsIgnoreCase(show))
                 .map(sites)
+                .reduce(found, FoundViewings::and);
+        found =
+            ids.stream()
+                .flatMap(id -> catalogue.version(id).filter(it -> it.show().id().equalsIgnoreCase(id)).stream())
+                .flatMap(version -> version.soldUnder().stream().skip(1))
+                .map(twin -> sites.apply(twin).soldAs(twin))
                 .reduce(found, FoundViewings::and);
         for (String twin :
             ids.stream()

@@ -80,6 +80,11 @@ public record About(
         .toList();
   }
 
+  /** The set list, captions and poster, which all encodings of a film have in common. */
+  public About shared() {
+    return new About(setList, captions, poster, null, false);
+  }
+
   /** This, and whatever else the other has set. */
   public About over(About other) {
     Map<String, String> all = new HashMap<>(other.captions);

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
   @JsonSubTypes.Type(value = CatalogueChange.Ask.class, name = "ask"),
   @JsonSubTypes.Type(value = CatalogueChange.Sell.class, name = "sell"),
+  @JsonSubTypes.Type(value = CatalogueChange.Correct.class, name = "correct"),
   @JsonSubTypes.Type(value = CatalogueChange.Requested.class, name = "requested"),
   @JsonSubTypes.Type(value = CatalogueChange.Publish.class, name = "publish"),
   @JsonSubTypes.Type(value = CatalogueChange.Found.class, name = "found"),
@@ -31,8 +32,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = CatalogueChange.Import.class, name = "import")
 })
 public sealed interface CatalogueChange {
-  /** So many shows fit in a change, with the longest titles. */
-  int BATCH = 150;
+  /** So many shows fit in a change, with the longest titles and cuts. */
+  int BATCH = 50;
 
   /** Changes nothing. It is how a command reads what an id or a title stands for. */
   record Ask(String show) implements CatalogueChange {
@@ -46,6 +47,7 @@ public sealed interface CatalogueChange {
    *
    * @param withoutTwin null unless it is a film in AV1
    * @param otherSources see {@link ShowEntry#otherSources}
+   * @param recipe null unless it is a correction
    */
   record Copy(
       String id,
@@ -56,7 +58,8 @@ public sealed interface CatalogueChange {
       String folder,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Av1Rule withoutTwin,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recipe recipe) {
     public Copy {
       otherSources = Objects.requireNonNullElse(otherSources, List.of());
       Json.requirePresent(id, title, date, folder);
@@ -73,7 +76,7 @@ public sealed interface CatalogueChange {
         Instant date,
         String folder,
         @Nullable FilmCoding film) {
-      this(id, title, seconds, byteScale, date, folder, film, null, List.of());
+      this(id, title, seconds, byteScale, date, folder, film, null, List.of(), null);
     }
 
     /** This copy under another rule, if it is in AV1. */
@@ -87,13 +90,18 @@ public sealed interface CatalogueChange {
           folder,
           film,
           withoutTwin == null ? null : rule,
-          otherSources);
+          otherSources,
+          recipe);
+    }
+
+    public Copy madeBy(Recipe made) {
+      return new Copy(id, title, seconds, byteScale, date, folder, film, withoutTwin, otherSources, made);
     }
   }
 
   /**
-   * The operator has stored this copy, which becomes its title's newest version. It is refused if
-   * it breaks its {@link Av1Rule}.
+   * The operator has stored this copy, which becomes its title's newest version, as far as {@link
+   * Lineage#ahead} allows. It is refused if it breaks its {@link Av1Rule}.
    *
    * @param inBucket if so, it does nothing in a folder at which a delete may still be aimed
    */
@@ -104,12 +112,33 @@ public sealed interface CatalogueChange {
   }
 
   /**
+   * Sells a correction with its twin and its notes, or else is refused and changes nothing.
+   *
+   * @param copies the one that tickets name, and then any twin
+   */
+  record Correct(List<Copy> copies, boolean inBucket, About notes, Premise premise)
+      implements CatalogueChange {
+    public Correct {
+      Json.requirePresent(copies, notes, premise);
+      if (copies.isEmpty()) {
+        throw new BadInputException("a correction names a copy");
+      }
+    }
+  }
+
+  /**
    * A copy whose publisher could not commit it, and has left a request.
    *
    * @param follows the serial of the unpublishing that the publisher saw, or 0. A request undoes no
    *     other
+   * @param premise null unless a correction has left it
    */
-  record Offer(Copy copy, long follows) {
+  record Offer(
+      Copy copy, long follows, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Premise premise) {
+    public Offer(Copy copy, long follows) {
+      this(copy, follows, null);
+    }
+
     public Offer {
       Json.requirePresent(copy);
     }
@@ -117,7 +146,7 @@ public sealed interface CatalogueChange {
 
   /**
    * They take their places among their titles' versions by their dates, since a request may be
-   * found late. One that breaks its {@link Av1Rule} is skipped.
+   * found late. One that breaks its {@link Av1Rule} or its {@link Premise} is skipped.
    */
   record Requested(List<Offer> offers) implements CatalogueChange {
     public Requested {

@@ -8,6 +8,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.VideoCodec;
 import java.util.List;
+import java.util.Optional;
 
 /** The catalogue as a command sees it. Calls throw {@link LogUnavailableException}. */
 public record CatalogueClient(Proposer log) {
@@ -39,6 +40,25 @@ public record CatalogueClient(Proposer log) {
     return named.size() == 1 && named.getFirst().isIn(VideoCodec.H264)
         ? NamedShows.ofH264(named.getFirst(), named(named.getFirst().title()))
         : NamedShows.alone(named);
+  }
+
+  /** See {@link ShowCatalogue#version}. */
+  public Optional<Version> version(String idOrTitle) {
+    return Version.newest(named(idOrTitle))
+        .filter(ShowEntry::isKnown)
+        .map(show -> Version.of(show, named(show.title())));
+  }
+
+  /** Those of all versions of a title, or of one id's version. It throws if there is none. */
+  public List<String> toRevoke(String idOrTitle) {
+    List<ShowEntry> named = named(idOrTitle).stream().filter(ShowEntry::isKnown).toList();
+    if (named.isEmpty()) {
+      throw unknown(idOrTitle);
+    }
+    ShowEntry show = named.getFirst();
+    return show.id().equalsIgnoreCase(idOrTitle)
+        ? Version.of(show, named(show.title())).toRevoke(show.id())
+        : named.stream().map(ShowEntry::id).toList();
   }
 
   /** The ids of {@link NamedShows#withTwins}, of which there is at least one. */

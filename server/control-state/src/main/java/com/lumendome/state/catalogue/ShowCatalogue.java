@@ -10,6 +10,7 @@ import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
+import com.lumendome.state.catalogue.CatalogueChange.Correct;
 import com.lumendome.state.catalogue.CatalogueChange.Found;
 import com.lumendome.state.catalogue.CatalogueChange.Import;
 import com.lumendome.state.catalogue.CatalogueChange.LostUnpublish;
@@ -64,7 +65,17 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     if (change instanceof Sell || change instanceof Requested || change instanceof LostUnpublish) {
       state.require(Format.OF_0_7, "publishing");
     }
+    if (change instanceof Correct) {
+      state.require(Format.OF_0_8, "a correction");
+    }
     return Json.write(apply(change));
+  }
+
+  @Override
+  public synchronized void convert(Format to, long index) {
+    if (to == Format.OF_0_8) {
+      all().stream().map(new Lineage(this)::withPossibleSources).forEach(this::put);
+    }
   }
 
   @Override
@@ -139,18 +150,20 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   }
 
   /**
-   * What a sale of this id or title is for. Of a film in both codecs, that is the one that all can
-   * play.
+   * The version of the show with this id, or the newest with this title. It may be unpublished,
+   * and a title's is then the last that was on sale. Empty if there has never been one.
    */
+  public synchronized Optional<Version> version(String idOrTitle) {
+    return Version.newest(named(idOrTitle))
+        .filter(ShowEntry::isKnown)
+        .map(show -> Version.of(show, versions(show.title())));
+  }
+
+  /** What a sale of this id or title is for. */
   public synchronized Optional<ShowEntry> onSale(String idOrTitle) {
-    return named(idOrTitle).stream()
-        .filter(ShowEntry::sellable)
-        .findFirst()
-        .map(
-            newest ->
-                newest.isIn(VideoCodec.H264)
-                    ? newest
-                    : sameFilm(newest, VideoCodec.H264, versions(newest.title())).orElse(newest));
+    return named(idOrTitle).stream().anyMatch(ShowEntry::sellable)
+        ? version(idOrTitle).map(Version::show)
+        : Optional.empty();
   }
 
   /** Whether a new show of this film would leave without H.264 a title that is sold in it. */
@@ -182,6 +195,27 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     return locksOut(withEveryFilm(take(offer), offer.copy()), offer.copy());
   }
 
+  /**
+   * Whether a correction's request would be skipped now: it breaks its {@link Premise}, or would
+   * bring back a show with earlier notes, which only a {@link Correct} can replace.
+   */
+  public synchronized boolean isOutdated(Offer offer) {
+    Premise premise = offer.premise();
+    Copy copy = offer.copy();
+    return premise != null
+        && state.has(Format.OF_0_8)
+        && (breach(premise, copy).isPresent() || (takesOver(copy) && listing(copy.id()).sellable()));
+  }
+
+  /** A correction that is on sale already undoes nothing. */
+  private Optional<String> breach(Premise premise, Copy copy) {
+    return isOnSale(copy.id(), copy.title()) ? Optional.empty() : premise.breach(state);
+  }
+
+  private boolean isOnSale(String id, String title) {
+    return onSale(title).filter(listing(id)::isOfSameFilm).isPresent();
+  }
+
   /** Whether this copy's commit, which gives {@code next}, would break its {@link Av1Rule}. */
   private boolean locksOut(ShowEntry next, Copy copy) {
     List<ShowEntry> versions = versions(next.title());
@@ -198,8 +232,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
 
   /** The AV1 show that a ticket for this one also admits to. */
   public synchronized Optional<ShowEntry> twinOf(ShowEntry show) {
-    return sameFilm(show, VideoCodec.AV1, versions(show.title()))
-        .filter(twin -> !twin.id().equals(show.id()));
+    return Version.of(show, versions(show.title())).twin().filter(it -> !it.equals(show));
   }
 
   /** The ids of the same film among its title's versions. */
@@ -228,11 +261,12 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   private synchronized List<ShowEntry> apply(CatalogueChange change) {
     return switch (change) {
       case CatalogueChange.Ask ask -> named(ask.show());
-      case Sell sell -> List.of(put(sell(sell)));
+      case Sell sell -> List.of(admit(sell(sell), sell.copy()));
+      case Correct correct -> correct(correct);
       case Requested requested -> {
         for (Offer offer : requested.offers()) {
-          if (!waitsForH264(offer)) {
-            put(withEveryFilm(take(offer), offer.copy()));
+          if (!waitsForH264(offer) && !isOutdated(offer)) {
+            admit(withEveryFilm(take(offer), offer.copy()), offer.copy());
           }
         }
         yield List.of();
@@ -256,7 +290,59 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     };
   }
 
-  private List<ShowEntry> versions(String title) {
+  /** Gives a show that a copy puts on sale its place in its title, and its film's notes. */
+  private ShowEntry admit(ShowEntry next, Copy copy) {
+    if (!state.has(Format.OF_0_8) || !next.sellable() || next.equals(listing(next.id()))) {
+      return put(next);
+    }
+    ShowEntry show = next.madeBy(Stream.ofNullable(copy.recipe()).toList());
+    versions(show.title()).stream()
+        .filter(it -> it.sellable() && it.isOfSameFilm(show))
+        .findFirst()
+        .ifPresent(earlier -> notes().fill(show.id(), notes().of(earlier.id()).shared()));
+    Lineage lineage = new Lineage(this);
+    if (takesOver(copy)) {
+      put(inFront(show));
+    } else {
+      lineage.placed(show, lineage.ahead(show)).forEach(this::put);
+    }
+    return listing(show.id());
+  }
+
+  /** Whether it corrects what its title sells. It then becomes the newest, whatever its place was. */
+  private boolean takesOver(Copy copy) {
+    Recipe recipe = copy.recipe();
+    return recipe != null && isOnSale(recipe.from(), copy.title()) && !isOnSale(copy.id(), copy.title());
+  }
+
+  private List<ShowEntry> correct(Correct correct) {
+    Copy first = correct.copies().getFirst();
+    Optional<String> breach = breach(correct.premise(), first);
+    if (breach.isPresent()) {
+      throw new BadInputException(
+          "the correction was not put on sale, since meanwhile " + breach.get());
+    }
+    if (correct.copies().stream().anyMatch(it -> isFenced(it, correct.inBucket()))) {
+      throw new BadInputException("the correction was unpublished meanwhile");
+    }
+    boolean takesOver = takesOver(first);
+    ShowEntry sold = admit(sell(new Sell(first, correct.inBucket())), first);
+    if (takesOver) {
+      // It may have been on sale before, with notes that are older than its source's.
+      notes().share(sold.id(), correct.notes().shared());
+    }
+    notes().fill(sold.id(), correct.notes());
+    for (Copy twin : correct.copies().subList(1, correct.copies().size())) {
+      admit(withEveryFilm(publish(twin, correct.inBucket()), twin), twin);
+    }
+    return correct.copies().stream().map(it -> listing(it.id())).toList();
+  }
+
+  private ShowNotes notes() {
+    return state.part(ShowNotes.KIND);
+  }
+
+  synchronized List<ShowEntry> versions(String title) {
     return byTitle.getOrDefault(title, List.of());
   }
 
@@ -313,17 +399,20 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   /** If an origin has taken the copy's request, the publish took effect then, and not again. */
   private ShowEntry publish(Copy copy, boolean inBucket) {
     ShowEntry entry = listing(copy.id());
-    boolean fenced =
-        inBucket && entries.containsKey(copy.id()) && !copy.folder().equals(entry.folder());
-    if (fenced
-        || entry.withdrawn().contains(copy.date())
-        || (entry.sellable() && entry.copies().contains(copy.date()))) {
+    if (isFenced(copy, inBucket) || (entry.sellable() && entry.copies().contains(copy.date()))) {
       return entry;
     }
     Instant last =
         versions(copy.title()).stream().map(ShowEntry::published).findFirst().orElse(Instant.EPOCH);
     return sold(
         entry, copy, later(copy.date(), last.plusNanos(1)), nextSerial(entry), copy.folder());
+  }
+
+  /** Whether an unpublishing may delete it. */
+  private boolean isFenced(Copy copy, boolean inBucket) {
+    ShowEntry entry = listing(copy.id());
+    return entry.withdrawn().contains(copy.date())
+        || (inBucket && entries.containsKey(copy.id()) && !copy.folder().equals(entry.folder()));
   }
 
   /**
@@ -360,7 +449,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         entry.withdrawn(),
         entry.withdrawnStamps(),
         copy.film(),
-        entry.otherSources());
+        entry.otherSources(),
+        entry.recipes());
   }
 
   private static ShowEntry sold(
@@ -378,7 +468,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         entry.withdrawn(),
         entry.withdrawnStamps(),
         copy.film(),
-        entry.otherSources());
+        entry.otherSources(),
+        entry.recipes());
   }
 
   private List<ShowEntry> unpublish(Unpublish unpublish) {
@@ -391,7 +482,22 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
           all.stream().map(it -> listing(it.id())).toList(),
           Objects.requireNonNullElse(unpublish.now(), Instant.EPOCH));
     }
-    return all.stream().map(Remnant::id).distinct().map(id -> put(withdraw(id, all, 0))).toList();
+    List<String> ids = all.stream().map(Remnant::id).distinct().toList();
+    List<ShowEntry> sold =
+        ids.stream().flatMap(id -> onSale(listing(id).title()).stream()).distinct().toList();
+    ids.forEach(id -> put(withdraw(id, all, 0)));
+    if (state.has(Format.OF_0_8)) {
+      // Reports on a title that has ended are of the version that it sold last.
+      sold.stream().filter(it -> onSale(it.title()).isEmpty()).forEach(it -> put(inFront(listing(it.id()))));
+    }
+    return ids.stream().map(this::listing).toList();
+  }
+
+  private ShowEntry inFront(ShowEntry show) {
+    ShowEntry newest = versions(show.title()).getFirst();
+    return ShowEntry.NEWEST_FIRST.compare(show, newest) <= 0
+        ? show
+        : show.publishedAt(newest.published().plusNanos(1));
   }
 
   private boolean isLost(Remnant unpublishing) {
@@ -414,7 +520,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         withdrawn = union(withdrawn, remnant.dates());
       }
     }
-    state.part(ShowNotes.KIND).forget(id);
+    notes().forget(id);
     long serial = Math.max(leastSerial, nextSerial(entry));
     return new ShowEntry(
         id,
@@ -429,7 +535,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         withdrawn,
         entry.withdrawnStamps(),
         entry.film(),
-        entry.otherSources());
+        entry.otherSources(),
+        entry.recipes());
   }
 
   /** The higher serial wins, as it did then, and so any that the log has given. */
@@ -452,7 +559,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         entry.withdrawn(),
         union(entry.withdrawnStamps(), old.stamps()),
         entry.film(),
-        entry.otherSources());
+        entry.otherSources(),
+        entry.recipes());
   }
 
   /** A bucket may be older than this log, and so have a prefix that is ahead of the serial. */

@@ -5,6 +5,7 @@ import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param film null for a synthetic show, or one that does not say
  * @param otherSources other films that gave the same show, such as its file once it was retagged.
  *     It stays the twin of their shows
+ * @param recipes those of the corrections that have given it, the last first
  */
 public record ShowEntry(
     String id,
@@ -41,7 +43,8 @@ public record ShowEntry(
     List<Instant> withdrawn,
     List<Long> withdrawnStamps,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Recipe> recipes) {
   public static final Comparator<ShowEntry> NEWEST_FIRST =
       Comparator.comparing(ShowEntry::published).thenComparing(ShowEntry::id).reversed();
 
@@ -49,6 +52,7 @@ public record ShowEntry(
     Json.requirePresent(id, title, published, folder, copies, withdrawn, withdrawnStamps);
     Digest.parse(id);
     otherSources = Objects.requireNonNullElse(otherSources, List.of());
+    recipes = Objects.requireNonNullElse(recipes, List.of());
   }
 
   public static ShowEntry unknown(String id) {
@@ -65,6 +69,7 @@ public record ShowEntry(
         List.of(),
         List.of(),
         null,
+        List.of(),
         List.of());
   }
 
@@ -99,6 +104,20 @@ public record ShowEntry(
     return sources().contains(made.source());
   }
 
+  /** Whether the other is this show, or another encoding of its film. */
+  boolean isOfSameFilm(ShowEntry other) {
+    return id.equals(other.id) || !Collections.disjoint(sources(), other.sources());
+  }
+
+  boolean hasSameCodec(ShowEntry other) {
+    return isIn(VideoCodec.AV1) == other.isIn(VideoCodec.AV1);
+  }
+
+  /** False for an id of which the catalogue has never heard. */
+  public boolean isKnown() {
+    return !equals(unknown(id));
+  }
+
   /** This entry, as a show of all these films. It states the first. */
   ShowEntry ofFilms(VideoCodec codec, List<String> sources) {
     return new ShowEntry(
@@ -114,7 +133,21 @@ public record ShowEntry(
         withdrawn,
         withdrawnStamps,
         new FilmCoding(sources.getFirst(), codec),
-        sources.stream().distinct().skip(1).toList());
+        sources.stream().distinct().skip(1).toList(),
+        recipes);
+  }
+
+  ShowEntry publishedAt(Instant date) {
+    return with(date, recipes);
+  }
+
+  ShowEntry madeBy(List<Recipe> more) {
+    return with(published, Stream.concat(more.stream(), recipes.stream()).distinct().toList());
+  }
+
+  private ShowEntry with(Instant date, List<Recipe> all) {
+    return new ShowEntry(id, title, seconds, byteScale, date, serial, unpublished, folder, copies,
+        withdrawn, withdrawnStamps, film, otherSources, all);
   }
 
   public boolean knows(Instant copy) {

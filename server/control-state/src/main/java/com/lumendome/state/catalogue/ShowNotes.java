@@ -17,16 +17,19 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link About} of each show on sale. What a film brought lies under what an operator has set,
- * so the two may come in either order, and publishing again undoes no edit. Any thread may read it.
+ * so the two may come in either order, and publishing again undoes no edit. All encodings of a
+ * title's film have the same {@link About#shared} notes. Any thread may read it.
  */
 public final class ShowNotes implements ControlPart {
   public static final PartKind<ShowNotes> KIND =
       PartKind.since(Format.OF_0_7, "notes", ShowNotes::new);
 
-  record Change(String show, About about, boolean fromFilm) {}
+  /** {@code byTitle} says that the operator meant whichever version the show's title sells. */
+  record Change(String show, About about, boolean fromFilm, @Nullable Boolean byTitle) {}
 
   private record Saved(Map<String, About> shows) {}
 
@@ -38,13 +41,13 @@ public final class ShowNotes implements ControlPart {
   }
 
   /** Replaces all that {@code edit} sets. */
-  public static CompletableFuture<Outcome> edit(Proposer log, String show, About edit) {
-    return log.propose(KIND, Json.write(new Change(show, edit, false)));
+  public static CompletableFuture<Outcome> edit(Proposer log, String show, boolean byTitle, About edit) {
+    return log.propose(KIND, Json.write(new Change(show, edit, false, byTitle)));
   }
 
   /** Fills in what has never been set. */
   public static CompletableFuture<Outcome> offer(Proposer log, String show, About ofFilm) {
-    return log.propose(KIND, Json.write(new Change(show, ofFilm, true)));
+    return log.propose(KIND, Json.write(new Change(show, ofFilm, true, false)));
   }
 
   public About of(String show) {
@@ -64,14 +67,44 @@ public final class ShowNotes implements ControlPart {
     shows.remove(show);
   }
 
+  /** Sets what has never been set for this show. */
+  void fill(String show, About more) {
+    shows.put(show, shows.getOrDefault(show, About.NONE).over(more));
+  }
+
+  /** Replaces what the edit sets, in every encoding of the show's film. */
+  void share(String show, About edit) {
+    state.part(ShowCatalogue.KIND).version(show).stream()
+        .flatMap(version -> version.sellable().stream())
+        .forEach(it -> replace(it.id(), edit));
+  }
+
+  private void replace(String show, About edit) {
+    shows.put(show, edit.over(shows.getOrDefault(show, About.NONE)));
+  }
+
   @Override
   public byte[] apply(long index, byte[] bytes) {
     Change change = Json.read(bytes, Change.class);
-    if (!state.part(ShowCatalogue.KIND).listing(change.show).sellable()) {
+    ShowCatalogue catalogue = state.part(ShowCatalogue.KIND);
+    ShowEntry show = catalogue.listing(change.show);
+    if (!show.sellable()) {
       throw new BadInputException("the show is not on sale");
     }
-    About before = shows.getOrDefault(change.show, About.NONE);
-    shows.put(change.show, change.fromFilm ? before.over(change.about) : change.about.over(before));
+    boolean shares = state.has(Format.OF_0_8);
+    if (shares
+        && Boolean.TRUE.equals(change.byTitle)
+        && catalogue.onSale(show.title()).filter(show::isOfSameFilm).isEmpty()) {
+      throw new BadInputException(
+          "nothing was changed, since another version of the title has just gone on sale");
+    }
+    if (change.fromFilm) {
+      fill(show.id(), change.about);
+    } else if (shares) {
+      share(show.id(), change.about);
+    } else {
+      replace(show.id(), change.about);
+    }
     return new byte[0];
   }
 

@@ -28,6 +28,17 @@ public record AboutFolder(StoredCopy copy) {
     return read(name).filter(bytes -> Digest.of(bytes).toString().equals(name));
   }
 
+  /** From the first of these copies that has it. */
+  public static Optional<byte[]> find(String name, List<StoredCopy> copies) throws IOException {
+    for (StoredCopy copy : copies) {
+      Optional<byte[]> bytes = new AboutFolder(copy).file(name);
+      if (bytes.isPresent()) {
+        return bytes;
+      }
+    }
+    return Optional.empty();
+  }
+
   public void add(byte[] bytes) throws IOException {
     write(Digest.of(bytes).toString(), bytes);
   }

@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An origin's part in the shows' notes. It serves and takes their files, offers to the log what a
- * publisher has left, and fetches from other origins the files that it lacks.
+ * publisher has left, and fetches from other encodings and origins the files that it lacks.
  */
 public final class AboutOffice {
   private static final int STORAGE_WAIT_MS = 8_000;
@@ -134,6 +134,9 @@ public final class AboutOffice {
     }
     new SaleOrder(access).catchUp();
     store(request.path("show"), request.body());
+    for (StoredCopy other : shows.copiesBeside(request.path("show"))) {
+      store(StoredCopy.idOf(other.folder()), request.body());
+    }
     return Response.json(true);
   }
 
@@ -179,10 +182,13 @@ public final class AboutOffice {
     if (!about.over(offer).equals(about)) {
       ShowNotes.offer(access.log(), show, offer).join().orThrow();
     }
-    for (String file : about.files()) {
-      // All origins share a bucket.
-      if (inFolder(show, it -> !it.copy().storage().isBucket() && it.file(file).isEmpty())) {
-        store(show, AboutFetch.from(node, show, file));
+    List<StoredCopy> beside = shows.copiesBeside(show);
+    boolean inBucket = inFolder(show, it -> it.copy().storage().isBucket());
+    // All origins share a bucket, so only another encoding can have what a show lacks there.
+    for (String file : inBucket && beside.isEmpty() ? List.<String>of() : about.files()) {
+      if (inFolder(show, it -> it.file(file).isEmpty())) {
+        Optional<byte[]> near = inFolder(show, _ -> AboutFolder.find(file, beside));
+        store(show, near.isPresent() ? near.get() : AboutFetch.from(node, show, file));
       }
     }
   }

@@ -70,6 +70,7 @@ public record EarlierEncoding(ShowEntry entry, StoredCopy copy) {
         List.of(),
         List.of(),
         like.film(),
+        List.of(),
         List.of());
   }
 

@@ -2,6 +2,8 @@ package com.lumendome.origin.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.state.catalogue.Premise;
+import org.jspecify.annotations.Nullable;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -24,9 +26,17 @@ public record LatestPublish(ShowStorage storage) {
    * @param seen the catalogue's entry, as far as the publisher could read it
    */
   public void request(String folder, ShowEntry seen) throws IOException {
+    request(folder, seen, null);
+  }
+
+  /** The same, on a correction's premise. */
+  public void request(String folder, ShowEntry seen, @Nullable Premise premise) throws IOException {
     Instant date = nextDate(seen.published());
-    new StoredCopy(storage, folder)
-        .label(new CopyLabel(date, true, seen.unpublished() ? seen.serial() : 0));
+    StoredCopy copy = new StoredCopy(storage, folder);
+    if (premise != null) {
+      copy.writePremise(date, premise);
+    }
+    copy.label(new CopyLabel(date, true, seen.unpublished() ? seen.serial() : 0));
     write(date);
   }
 

@@ -50,6 +50,15 @@ public final class ShowList {
         .map(show -> new StoredCopy(storage, stored.folderOf(show)));
   }
 
+  /** This origin's copies of the other encodings of a show's film. */
+  public List<StoredCopy> copiesBeside(String id) {
+    return stored.catalogue().version(id).stream()
+        .flatMap(version -> version.encodings().stream())
+        .filter(it -> !it.id().equals(id))
+        .flatMap(it -> copyOf(it.id()).stream())
+        .toList();
+  }
+
   /** The AV1 show that a ticket for this one may name, since this origin holds it. */
   public Optional<ShowEntry> twinOf(ShowEntry show) {
     return stored.catalogue().twinOf(show).filter(stored::holds);
@@ -108,9 +117,7 @@ public final class ShowList {
                       reading.title().isEmpty() ? show.title() : reading.title(),
                       folder,
                       reading.date(),
-                      stored.waitsForH264(folder)
-                          ? UnfinishedShow.WAITS_FOR_H264
-                          : reading.damage(),
+                      stored.obstacle(folder).orElse(reading.damage()),
                       whole,
                       whole
                           && !show.sellable()
@@ -142,7 +149,7 @@ public final class ShowList {
             (folder, reading) -> {
               String id = StoredCopy.idOf(folder);
               if (reading.failed()
-                  && stored.catalogue().listing(id).equals(ShowEntry.unknown(id))
+                  && !stored.catalogue().listing(id).isKnown()
                   && (reading.title().isEmpty() || isNamed(id, reading.title(), idOrTitle))) {
                 throw new HttpError(
                     503,

@@ -2,6 +2,9 @@ package com.lumendome.origin.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.host.Json;
+import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.Premise;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
@@ -53,8 +56,18 @@ public record StoredCopy(ShowStorage storage, String folder) {
   private static final String ALWAYS_FILE = "av1-only";
   private static final String NEVER_FILE = "paired";
 
+  private static final String RECIPE_FILE = "corrects";
+  private static final String PREMISE_FILE = "premise";
+
   public static final List<String> FILM_FILES =
-      List.of(FILM_FILE, OTHER_FILMS_FILE, ALWAYS_FILE, NEVER_FILE);
+      List.of(FILM_FILE, OTHER_FILMS_FILE, ALWAYS_FILE, NEVER_FILE, RECIPE_FILE);
+
+  /** It belongs to the request of this date, and so binds no later publish. */
+  private record DatedPremise(Instant date, Premise premise) {
+    DatedPremise {
+      Json.requirePresent(date, premise);
+    }
+  }
 
   private static final int ID_LENGTH = 64;
   private static final Pattern FOLDER = Pattern.compile("[0-9a-f]{64}(\\.[0-9]{1,18})?");
@@ -141,7 +154,37 @@ public record StoredCopy(ShowStorage storage, String folder) {
         folder,
         film,
         film != null && film.codec() == VideoCodec.AV1 ? rule() : null,
-        films.stream().skip(1).map(FilmCoding::source).toList());
+        films.stream().skip(1).map(FilmCoding::source).toList(),
+        recipe().orElse(null));
+  }
+
+  /** Empty unless a correction has made it. */
+  public Optional<Recipe> recipe() throws IOException {
+    return json(RECIPE_FILE, Recipe.class);
+  }
+
+  public void writeRecipe(Recipe recipe) throws IOException {
+    write(RECIPE_FILE, Json.write(recipe));
+  }
+
+  /** That of the request of this date, if a correction has left it. */
+  Optional<Premise> premise(Instant date) throws IOException {
+    return json(PREMISE_FILE, DatedPremise.class)
+        .filter(it -> it.date.equals(date))
+        .map(DatedPremise::premise);
+  }
+
+  void writePremise(Instant date, Premise premise) throws IOException {
+    write(PREMISE_FILE, Json.write(new DatedPremise(date, premise)));
+  }
+
+  /** Empty if it is missing or damaged. */
+  private <T> Optional<T> json(String file, Class<T> type) throws IOException {
+    try {
+      return Optional.of(Json.read(read(file), type));
+    } catch (NoSuchFileException | BadInputException e) {
+      return Optional.empty();
+    }
   }
 
   /** Adds to its {@link #films}. {@code withoutTwin} counts only for AV1. */

@@ -206,9 +206,15 @@ public final class StoredShows {
     parts.works(part(folder));
   }
 
-  /** Whether a request for this folder would lock devices out. */
-  boolean waitsForH264(String folder) {
-    return Optional.ofNullable(requests.get(folder)).filter(catalogue()::waitsForH264).isPresent();
+  /** Why the catalogue would skip this folder's request. */
+  Optional<String> obstacle(String folder) {
+    return Optional.ofNullable(requests.get(folder)).flatMap(this::obstacle);
+  }
+
+  private Optional<String> obstacle(Offer request) {
+    return catalogue().isOutdated(request)
+        ? Optional.of(UnfinishedShow.OUTDATED)
+        : Optional.of(UnfinishedShow.WAITS_FOR_H264).filter(_ -> catalogue().waitsForH264(request));
   }
 
   boolean isRequested(String folder) {
@@ -216,16 +222,16 @@ public final class StoredShows {
   }
 
   /**
-   * Returns once the catalogue has every request that was read, but for those that {@link
-   * #waitsForH264 wait}, as all do during an upgrade. Throws status 503 if not.
+   * Returns once the catalogue has every request that was read, but for those that have an {@link
+   * #obstacle}, as all have during an upgrade. Throws status 503 if not.
    */
   void commitRequests() {
     // The second round is for twins that have waited for the first.
-    for (int round = 0; round < 2 && !requests.isEmpty() && log.has(Format.OF_0_7); round++) {
+    for (int round = 0; round < 2 && !requests.isEmpty() && log.has(Format.NEWEST); round++) {
       requests.values().removeIf(it -> catalogue().listing(it.copy().id()).knows(it.copy().date()));
       List<Offer> due =
           requests.values().stream()
-              .filter(it -> !catalogue().waitsForH264(it))
+              .filter(it -> obstacle(it).isEmpty())
               .sorted(Comparator.comparing(it -> it.copy().date()))
               .toList();
       if (!due.isEmpty()) {
@@ -344,7 +350,7 @@ public final class StoredShows {
       if (label.orElseThrow().requested() && !show.knows(date)) {
         requests.put(
             folder,
-            new Offer(whole, Math.max(label.orElseThrow().follows(), ShowEntry.serialIn(folder))));
+            new Offer(whole, Math.max(label.orElseThrow().follows(), ShowEntry.serialIn(folder)), whole.recipe() == null ? null : copy.premise(date).orElse(null)));
       } else {
         requests.remove(folder);
       }

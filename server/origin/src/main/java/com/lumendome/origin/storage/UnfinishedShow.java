@@ -32,6 +32,9 @@ public record UnfinishedShow(
   /** The damage of an AV1 show that came before its twin. */
   public static final String WAITS_FOR_H264 = "it waits for its twin in H.264";
 
+  /** The damage of a correction whose request would undo a later change. */
+  public static final String OUTDATED = "its source or its notes have changed since it was made";
+
   /** The damage of a show that stays on sale. */
   public static final String LACKS_SHARP_TILES =
       "it lacks some sharp tiles, and plays without them";
@@ -54,6 +57,10 @@ public record UnfinishedShow(
     if (WAITS_FOR_H264.equals(damage)) {
       return "in %s, where %s. Publish that, or lock out devices that lack AV1 with '%s --av1-only'"
           .formatted(place, damage, keep);
+    }
+    if (OUTDATED.equals(damage)) {
+      return "kept off sale in %s, since %s. Repeat the correction while the cluster runs, or unpublish this id"
+          .formatted(place, damage);
     }
     if (BEING_CHECKED.equals(damage)) {
       return "in %s, where %s".formatted(place, damage);

@@ -2,6 +2,7 @@ package com.lumendome.packager.correct;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.state.catalogue.Recipe;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.Catalog;
@@ -62,9 +63,7 @@ public final class Correction implements ShowMaker {
     film =
         sourceFilm.map(
             it ->
-                new FilmCoding(
-                    isRetitling() ? it : Digest.of((it + edits()).getBytes(UTF_8)).toString(),
-                    source.video().codec()));
+                new FilmCoding(filmAfter(it, cut, soundDigest()), source.video().codec()));
     // A manifest checks the title.
     var _ = new Manifest(title, cut.seconds(), 1, Digest.ZERO, video);
   }
@@ -73,8 +72,28 @@ public final class Correction implements ShowMaker {
     return cut.keepsAll() && sound.isEmpty();
   }
 
-  private String edits() {
-    return "\0" + cut.text() + "\0" + sound.map(NewSound::digest).orElse(Digest.ZERO);
+  /** See {@link FilmCoding#source}. */
+  static String filmAfter(String film, Cut cut, Optional<Digest> sound) {
+    return cut.keepsAll() && sound.isEmpty()
+        ? film
+        : Digest.of((film + edits(cut, sound)).getBytes(UTF_8)).toString();
+  }
+
+  static Recipe recipeOf(String source, Cut cut, Optional<Digest> sound) {
+    return new Recipe(source, cut.text(), sound.map(Digest::toString).orElse(null));
+  }
+
+  /** What the catalogue is to keep of it. */
+  public Recipe describe() {
+    return recipeOf(source.manifest().id().toString(), cut, soundDigest());
+  }
+
+  private Optional<Digest> soundDigest() {
+    return sound.map(NewSound::digest);
+  }
+
+  private static String edits(Cut cut, Optional<Digest> sound) {
+    return "\0" + cut.text() + "\0" + sound.orElse(Digest.ZERO);
   }
 
   @Override
@@ -90,7 +109,7 @@ public final class Correction implements ShowMaker {
   @Override
   public Digest recipe() {
     return Digest.of(
-        ("correction1\0" + source.manifest().id() + "\0" + title + edits()).getBytes(UTF_8));
+        ("correction1\0" + source.manifest().id() + "\0" + title + edits(cut, soundDigest())).getBytes(UTF_8));
   }
 
   @Override
@@ -113,7 +132,7 @@ public final class Correction implements ShowMaker {
   public int write(ShowDraft draft) throws IOException {
     if (sound.isPresent()) {
       long baseBytes = (long) source.manifest().bitrates().meanBaseBytes();
-      draft.requireRoom(seconds(), baseBytes, cut.sourceSeconds() * WORK_BYTES_A_SECOND);
+      draft.requireRoom(seconds(), baseBytes, sound.get().mostSeconds(cut.sourceSeconds()) * WORK_BYTES_A_SECOND);
     }
     Path work = draft.folder().path().resolve("work");
     Folders.delete(work);

@@ -1,5 +1,6 @@
 package com.lumendome.packager.correct;
 
+import org.jspecify.annotations.Nullable;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.coding.BaseGops;
 import com.lumendome.media.range.ShowRange;
@@ -21,8 +22,11 @@ public record Cut(List<ShowRange> kept, int sourceSeconds) {
     return new Cut(List.of(new ShowRange(0, seconds)), seconds);
   }
 
-  /** Such as {@code 0-600,15:04-}. */
-  public static Cut parse(String text, int seconds) {
+  /** Such as {@code 0-600,15:04-}. No text keeps all. */
+  public static Cut parse(@Nullable String text, int seconds) {
+    if (text == null) {
+      return none(seconds);
+    }
     String[] stretches = text.split(",", -1);
     if (stretches.length > MAX_STRETCHES) {
       throw new BadInputException("a cut keeps at most " + MAX_STRETCHES + " stretches");
@@ -63,6 +67,17 @@ public record Cut(List<ShowRange> kept, int sourceSeconds) {
       left -= stretch.seconds();
     }
     throw new IllegalArgumentException("no segment " + segment);
+  }
+
+  /** One cut that does what this and then the next do. */
+  Cut then(Cut next) {
+    List<ShowRange> both = new ArrayList<>();
+    for (int segment = 0; segment < next.seconds(); segment++) {
+      int atS = sourceOf(next.sourceOf(segment));
+      boolean goesOn = !both.isEmpty() && both.getLast().untilS() == atS;
+      both.add(new ShowRange(goesOn ? both.removeLast().fromS() : atS, atS + 1));
+    }
+    return new Cut(both, sourceSeconds);
   }
 
   /** Whether something was cut out just before this segment, which may be the one past the end. */

@@ -1,5 +1,7 @@
 package com.lumendome.packager.correct;
 
+import java.util.Comparator;
+import java.util.stream.Stream;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -19,8 +21,16 @@ import java.util.List;
 import java.util.function.Consumer;
 import tools.jackson.databind.JsonNode;
 
-/** A file whose sound replaces a show's. It begins where the show that is corrected does. */
-public record NewSound(Path file, SourceSound sound, FilmRates rates, Digest digest) {
+/**
+ * A file whose sound replaces a show's. It is as long as the show, or as one that it was cut from.
+ *
+ * @param earlierCuts see {@link CorrectionSource}
+ */
+public record NewSound(
+    Path file, SourceSound sound, FilmRates rates, Digest digest, List<Cut> earlierCuts) {
+  /** A file of {@link SoundEdit#RAW} samples, and the seconds of it that the show has. */
+  record Decoded(Path samples, Cut cut) {}
+
   private static final String FORMATS = Ffmpeg.FILM_FORMATS + ",wav,w64,flac,aiff,caf,mp3,ogg,aac";
 
   /**
@@ -57,7 +67,8 @@ public record NewSound(Path file, SourceSound sound, FilmRates rates, Digest dig
           file,
           sound,
           rates,
-          FileStamp.digest(sound.mixes() + " " + rates.soundKbps(), List.of(file)));
+          FileStamp.digest(sound.mixes() + " " + rates.soundKbps(), List.of(file)),
+          List.of());
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException(
           file + ": it cannot be read as WAV, FLAC, AIFF, CAF, MP3, Ogg, AAC or a film", e);
@@ -66,8 +77,17 @@ public record NewSound(Path file, SourceSound sound, FilmRates rates, Digest dig
     }
   }
 
-  /** Writes one of its mixes as {@link SoundEdit#RAW} samples, for a show of so many seconds. */
-  Path decode(int mix, int seconds, Path work) throws IOException {
+  public NewSound after(List<Cut> cuts) {
+    return new NewSound(file, sound, rates, digest, cuts);
+  }
+
+  /** How long it may be, for a show of so many seconds. */
+  int mostSeconds(int seconds) {
+    return earlierCuts.isEmpty() ? seconds : earlierCuts.getLast().sourceSeconds();
+  }
+
+  /** One of its mixes, for a show of so many seconds. */
+  Decoded decode(int mix, int seconds, Path work) throws IOException {
     Path samples = work.resolve("samples");
     try {
       Ffmpeg.ffmpeg()
@@ -78,20 +98,24 @@ public record NewSound(Path file, SourceSound sound, FilmRates rates, Digest dig
               sound.mixes().get(mix),
               VideoFormat.SAMPLE_RATE,
               SourceSound.FILL_GAPS)
-          .options("-t %d %s %s", seconds + 2, SoundEdit.RAW, samples.getFileName())
+          .options("-t %d %s %s", mostSeconds(seconds) + 2, SoundEdit.RAW, samples.getFileName())
           .run(work);
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException(file + ": its sound cannot be decoded: " + e.getMessage(), e);
     }
     double length = (double) Files.size(samples) / SoundEdit.BYTES_A_SECOND;
-    if (Math.abs(length - seconds) > LENGTH_TOLERANCE_S) {
+    Cut nearest =
+        Stream.concat(Stream.of(Cut.none(seconds)), earlierCuts.stream())
+            .min(Comparator.comparingDouble(it -> Math.abs(length - it.sourceSeconds())))
+            .orElseThrow();
+    if (Math.abs(length - nearest.sourceSeconds()) > LENGTH_TOLERANCE_S) {
       throw new BadInputException(
           "%s: its sound %s, and must be as long as the show before any cut, which lasts %d s"
               .formatted(
                   file,
-                  length > seconds ? "is longer" : "lasts " + Math.round(length) + " s",
-                  seconds));
+                  length > mostSeconds(seconds) ? "is longer" : "lasts " + Math.round(length) + " s",
+                  mostSeconds(seconds)));
     }
-    return samples;
+    return new Decoded(samples, nearest);
   }
 }

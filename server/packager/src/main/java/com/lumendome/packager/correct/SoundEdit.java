@@ -83,12 +83,15 @@ final class SoundEdit {
   private Map<Integer, Run> encode(int mix, Path work) throws IOException {
     Samples samples;
     FilmRates rates;
+    Cut seams;
     if (replacement.isPresent()) {
-      Path file = replacement.get().decode(mix, cut.sourceSeconds(), work);
-      samples = (segment, _) -> second(file, segment);
+      NewSound.Decoded all = replacement.get().decode(mix, cut.sourceSeconds(), work);
+      samples = (segment, _) -> second(all.samples(), all.cut().sourceOf(segment));
+      seams = all.cut().then(cut);
       rates = replacement.get().rates();
     } else {
       samples = (segment, folder) -> decodeOwn(segment, mix, folder);
+      seams = cut;
       int kbps =
           source.packets(0, mix).getFirst().remaining()
               * VideoFormat.SOUND_PACKETS_A_SEGMENT
@@ -105,6 +108,7 @@ final class SoundEdit {
                 encode(
                     stretches.get(it),
                     samples,
+                    seams,
                     rates,
                     Files.createDirectory(work.resolve(mix + "-" + it))));
     Map<Integer, Run> bySegment = new HashMap<>();
@@ -133,7 +137,7 @@ final class SoundEdit {
     return stretches;
   }
 
-  private Run encode(ShowRange stretch, Samples samples, FilmRates rates, Path folder)
+  private Run encode(ShowRange stretch, Samples samples, Cut seams, FilmRates rates, Path folder)
       throws IOException {
     int first = Math.max(0, stretch.fromS() - 1);
     Path raw = folder.resolve("raw");
@@ -142,7 +146,7 @@ final class SoundEdit {
       for (int segment = first;
           segment < Math.min(cut.seconds(), stretch.untilS() + 1);
           segment++) {
-        out.write(faded(samples.of(cut.sourceOf(segment), folder), segment).array());
+        out.write(faded(samples.of(cut.sourceOf(segment), folder), segment, seams).array());
       }
     }
     SoundTrack track =
@@ -151,10 +155,10 @@ final class SoundEdit {
     return new Run(first, track);
   }
 
-  private ByteBuffer faded(ByteBuffer second, int segment) {
+  private static ByteBuffer faded(ByteBuffer second, int segment, Cut seams) {
     FloatBuffer samples = second.order(ByteOrder.LITTLE_ENDIAN).asFloatBuffer();
-    boolean fadesIn = cut.hasSeamAt(segment);
-    boolean fadesOut = cut.hasSeamAt(segment + 1);
+    boolean fadesIn = seams.hasSeamAt(segment);
+    boolean fadesOut = seams.hasSeamAt(segment + 1);
     for (int at = 0; (fadesIn || fadesOut) && at < 2 * FADE_SAMPLES; at++) {
       float gain = (float) (0.5 - 0.5 * Math.cos(Math.PI * (at >> 1) / FADE_SAMPLES));
       int mirrored = samples.limit() - 1 - at;

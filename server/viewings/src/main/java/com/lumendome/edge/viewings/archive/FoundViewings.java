@@ -86,6 +86,15 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
         Stream.concat(failures.stream(), other.failures.stream()).distinct().toList());
   }
 
+  /** Those whose tickets were for this very show, and did not only name it as a twin. */
+  public FoundViewings soldAs(String id) {
+    return new FoundViewings(
+        records.stream()
+            .filter(it -> id.equals(Objects.requireNonNullElse(it.sold(), it.cid())))
+            .toList(),
+        failures);
+  }
+
   private static <T> List<String> failures(List<Member> sites, NodePoll.Question<T> question) {
     return NodePoll.ask(sites, question).stream()
         .map(NodePoll.Answer::failure)
