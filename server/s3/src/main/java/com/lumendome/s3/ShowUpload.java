@@ -2,7 +2,6 @@ package com.lumendome.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.state.catalogue.Recipe;
 import com.lumendome.media.Manifest;
 import com.lumendome.origin.storage.CopyLabel;
 import com.lumendome.origin.storage.StoredCopy;
@@ -10,6 +9,7 @@ import com.lumendome.origin.storage.UnfinishedShow;
 import com.lumendome.s3.S3Storage.Stored;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Recipe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;

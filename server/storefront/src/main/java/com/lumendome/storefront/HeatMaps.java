@@ -1,15 +1,12 @@
 package com.lumendome.storefront;
 
-import com.lumendome.state.catalogue.Version;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
 import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.catalogue.Version;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.MapWindow;
@@ -23,8 +20,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 

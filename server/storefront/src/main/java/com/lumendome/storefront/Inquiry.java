@@ -34,6 +34,9 @@ record Inquiry(Node node, NodeAccess access) {
 
   /** It may have been unpublished since. */
   Version version(String idOrTitle) {
-    return log().part(ShowCatalogue.KIND).version(idOrTitle).orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+    return log()
+        .part(ShowCatalogue.KIND)
+        .version(idOrTitle)
+        .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
   }
 }

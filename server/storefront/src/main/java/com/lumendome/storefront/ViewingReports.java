@@ -1,6 +1,5 @@
 package com.lumendome.storefront;
 
-import com.lumendome.state.catalogue.Version;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -12,6 +11,7 @@ import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.media.BadInputException;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.ShowNotes;
+import com.lumendome.state.catalogue.Version;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;

@@ -207,7 +207,12 @@ class StorefrontIT {
     refused(Privilege.REPORTS, "GET", "/v1/shows/encore/heat?until_s=901", "", 400, "900");
     refused(Privilege.REPORTS, "GET", "/v1/shows/other/heat", "", 404, "no show");
     String id = "1".repeat(64);
-    for (String path : List.of("viewings?show=no", "viewings?show=" + id, "shows/" + id + "/plays", "shows/" + id + "/heat")) {
+    for (String path :
+        List.of(
+            "viewings?show=no",
+            "viewings?show=" + id,
+            "shows/" + id + "/plays",
+            "shows/" + id + "/heat")) {
       refused(Privilege.REPORTS, "GET", "/v1/" + path, "", 404, "no show");
     }
     String refund = "{\"viewer\": \"a\", \"show\": \"" + id + "\"}";

@@ -85,7 +85,8 @@ class CorrectionsIT {
   void anotherEncodingHasTheEditsAndTheirFiles() throws IOException {
     start();
     String old = publish("encore", film, "--for-old-players");
-    Path words = Files.writeString(folder.resolve("nb.srt"), "1\n00:00:01,000 --> 00:00:02,000\nRettet\n");
+    Path words =
+        Files.writeString(folder.resolve("nb.srt"), "1\n00:00:01,000 --> 00:00:02,000\nRettet\n");
     club.lumen(0, "about", "encore", "--remove=en", "--captions=nb=" + words);
 
     String id = publish("encore", film);
@@ -107,7 +108,8 @@ class CorrectionsIT {
     publish("committed", "--from=encor");
     club.stop(NODES);
 
-    assertThat(club.lumen(3, "publish", "encore", "--from=committed")).contains("nothing was changed");
+    assertThat(club.lumen(3, "publish", "encore", "--from=committed"))
+        .contains("nothing was changed");
     publish("encore", "--from=encor");
     start();
 

@@ -55,7 +55,8 @@ public final class RevokeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterFile cluster = clusterFile.readAloneOrLastGood();
     try (ControlClient log = new ControlClient(cluster)) {
-      List<String> keys = RevocationKey.allOf(order, viewer, show, new CatalogueClient(log)::toRevoke);
+      List<String> keys =
+          RevocationKey.allOf(order, viewer, show, new CatalogueClient(log)::toRevoke);
       if (order != null) {
         log.require(Format.OF_0_7, "the revocation of an order");
       }

@@ -106,7 +106,9 @@ public final class AboutCommand implements Callable<Integer> {
         try (OperatorClient client = new OperatorClient(cluster, TIMEOUT)) {
           upload(edit, show, cluster, client);
         }
-        ShowNotes.edit(log, show.id(), show.title().equals(idOrTitle), edit.about()).join().orThrow();
+        ShowNotes.edit(log, show.id(), show.title().equals(idOrTitle), edit.about())
+            .join()
+            .orThrow();
       }
       output.print(AboutOffice.Described.of(show, after), text(show, after));
     }

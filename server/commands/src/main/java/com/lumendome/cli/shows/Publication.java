@@ -1,12 +1,11 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.state.catalogue.Premise;
-import com.lumendome.control.Outcome;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
@@ -31,6 +30,7 @@ import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Premise;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.ShowNotes;
@@ -102,8 +102,7 @@ final class Publication implements AutoCloseable {
 
   /** The prefix that a bucket must take this show under. */
   String folderIn(ShowStorage bucket, String id) throws IOException {
-    Optional<ShowEntry> known =
-        catalogue().map(it -> it.listing(id)).filter(ShowEntry::isKnown);
+    Optional<ShowEntry> known = catalogue().map(it -> it.listing(id)).filter(ShowEntry::isKnown);
     return known.isPresent()
         ? known.get().folder()
         : bucket.foldersOf(id).stream()
@@ -263,7 +262,10 @@ final class Publication implements AutoCloseable {
 
   /** A twin's comes first, since it waits for its show, which would go on sale without it. */
   private static void request(
-      ShowStorage storage, List<Copy> copies, Optional<ShowCatalogue> seen, @Nullable Premise premise)
+      ShowStorage storage,
+      List<Copy> copies,
+      Optional<ShowCatalogue> seen,
+      @Nullable Premise premise)
       throws IOException {
     for (Copy copy : copies.reversed()) {
       new LatestPublish(storage)

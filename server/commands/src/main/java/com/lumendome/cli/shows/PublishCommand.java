@@ -1,8 +1,5 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.state.catalogue.Recipe;
-import com.lumendome.state.catalogue.CatalogueChange;
-import com.lumendome.packager.correct.CarriedNotes;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -36,6 +33,7 @@ import com.lumendome.packager.PartStore;
 import com.lumendome.packager.PlainRendition;
 import com.lumendome.packager.VideoShow;
 import com.lumendome.packager.about.FilmNotes;
+import com.lumendome.packager.correct.CarriedNotes;
 import com.lumendome.packager.correct.Correction;
 import com.lumendome.packager.correct.Cut;
 import com.lumendome.packager.correct.NewSound;
@@ -44,8 +42,10 @@ import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.s3.S3Storage;
 import com.lumendome.s3.ShowUpload;
 import com.lumendome.state.catalogue.Av1Rule;
+import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Recipe;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;

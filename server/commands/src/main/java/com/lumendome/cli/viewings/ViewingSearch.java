@@ -36,7 +36,12 @@ record ViewingSearch(Function<String, FoundViewings> sites, CatalogueClient cata
                 .reduce(found, FoundViewings::and);
         found =
             ids.stream()
-                .flatMap(id -> catalogue.version(id).filter(it -> it.show().id().equalsIgnoreCase(id)).stream())
+                .flatMap(
+                    id ->
+                        catalogue
+                            .version(id)
+                            .filter(it -> it.show().id().equalsIgnoreCase(id))
+                            .stream())
                 .flatMap(version -> version.soldUnder().stream().skip(1))
                 .map(twin -> sites.apply(twin).soldAs(twin))
                 .reduce(found, FoundViewings::and);

@@ -95,7 +95,8 @@ public sealed interface CatalogueChange {
     }
 
     public Copy madeBy(Recipe made) {
-      return new Copy(id, title, seconds, byteScale, date, folder, film, withoutTwin, otherSources, made);
+      return new Copy(
+          id, title, seconds, byteScale, date, folder, film, withoutTwin, otherSources, made);
     }
   }
 
@@ -134,7 +135,9 @@ public sealed interface CatalogueChange {
    * @param premise null unless a correction has left it
    */
   record Offer(
-      Copy copy, long follows, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Premise premise) {
+      Copy copy,
+      long follows,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Premise premise) {
     public Offer(Copy copy, long follows) {
       this(copy, follows, null);
     }

@@ -43,8 +43,8 @@ public record Lineage(ShowCatalogue catalogue) {
 
   /**
    * The shows on sale that a publish of this one must stay behind, the newest first. A publish
-   * makes its film the newest, unless it only concerns a further codec, or a correction of that film
-   * is on sale, whose cut it would undo. The film then keeps its place.
+   * makes its film the newest, unless it only concerns a further codec, or a correction of that
+   * film is on sale, whose cut it would undo. The film then keeps its place.
    */
   List<ShowEntry> ahead(ShowEntry show) {
     List<ShowEntry> ofTitle = catalogue.versions(show.title());

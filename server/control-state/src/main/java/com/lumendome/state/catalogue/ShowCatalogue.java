@@ -150,8 +150,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   }
 
   /**
-   * The version of the show with this id, or the newest with this title. It may be unpublished,
-   * and a title's is then the last that was on sale. Empty if there has never been one.
+   * The version of the show with this id, or the newest with this title. It may be unpublished, and
+   * a title's is then the last that was on sale. Empty if there has never been one.
    */
   public synchronized Optional<Version> version(String idOrTitle) {
     return Version.newest(named(idOrTitle))
@@ -204,7 +204,8 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     Copy copy = offer.copy();
     return premise != null
         && state.has(Format.OF_0_8)
-        && (breach(premise, copy).isPresent() || (takesOver(copy) && listing(copy.id()).sellable()));
+        && (breach(premise, copy).isPresent()
+            || (takesOver(copy) && listing(copy.id()).sellable()));
   }
 
   /** A correction that is on sale already undoes nothing. */
@@ -309,10 +310,14 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     return listing(show.id());
   }
 
-  /** Whether it corrects what its title sells. It then becomes the newest, whatever its place was. */
+  /**
+   * Whether it corrects what its title sells. It then becomes the newest, whatever its place was.
+   */
   private boolean takesOver(Copy copy) {
     Recipe recipe = copy.recipe();
-    return recipe != null && isOnSale(recipe.from(), copy.title()) && !isOnSale(copy.id(), copy.title());
+    return recipe != null
+        && isOnSale(recipe.from(), copy.title())
+        && !isOnSale(copy.id(), copy.title());
   }
 
   private List<ShowEntry> correct(Correct correct) {
@@ -488,7 +493,9 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     ids.forEach(id -> put(withdraw(id, all, 0)));
     if (state.has(Format.OF_0_8)) {
       // Reports on a title that has ended are of the version that it sold last.
-      sold.stream().filter(it -> onSale(it.title()).isEmpty()).forEach(it -> put(inFront(listing(it.id()))));
+      sold.stream()
+          .filter(it -> onSale(it.title()).isEmpty())
+          .forEach(it -> put(inFront(listing(it.id()))));
     }
     return ids.stream().map(this::listing).toList();
   }

@@ -146,8 +146,21 @@ public record ShowEntry(
   }
 
   private ShowEntry with(Instant date, List<Recipe> all) {
-    return new ShowEntry(id, title, seconds, byteScale, date, serial, unpublished, folder, copies,
-        withdrawn, withdrawnStamps, film, otherSources, all);
+    return new ShowEntry(
+        id,
+        title,
+        seconds,
+        byteScale,
+        date,
+        serial,
+        unpublished,
+        folder,
+        copies,
+        withdrawn,
+        withdrawnStamps,
+        film,
+        otherSources,
+        all);
   }
 
   public boolean knows(Instant copy) {

@@ -41,7 +41,8 @@ public final class ShowNotes implements ControlPart {
   }
 
   /** Replaces all that {@code edit} sets. */
-  public static CompletableFuture<Outcome> edit(Proposer log, String show, boolean byTitle, About edit) {
+  public static CompletableFuture<Outcome> edit(
+      Proposer log, String show, boolean byTitle, About edit) {
     return log.propose(KIND, Json.write(new Change(show, edit, false, byTitle)));
   }
 

@@ -207,7 +207,8 @@ class ShowCatalogueTest {
                 recut,
                 new FilmCoding("recut", VideoCodec.AV1),
                 Av1Rule.ALWAYS,
-                List.of(), null),
+                List.of(),
+                null),
             false));
     assertThat(sold()).as("nobody gets the earlier cut").isEqualTo(recut);
     unpublish(SECOND);

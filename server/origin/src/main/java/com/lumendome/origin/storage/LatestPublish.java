@@ -3,7 +3,6 @@ package com.lumendome.origin.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.state.catalogue.Premise;
-import org.jspecify.annotations.Nullable;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -11,6 +10,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The date of a storage's latest publish. A request is dated after it, so that versions keep their

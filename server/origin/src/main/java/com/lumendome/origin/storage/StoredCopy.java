@@ -3,8 +3,6 @@ package com.lumendome.origin.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
-import com.lumendome.state.catalogue.Recipe;
-import com.lumendome.state.catalogue.Premise;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Catalog;
@@ -15,6 +13,8 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.state.catalogue.Av1Rule;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Premise;
+import com.lumendome.state.catalogue.Recipe;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -350,7 +350,10 @@ public final class StoredShows {
       if (label.orElseThrow().requested() && !show.knows(date)) {
         requests.put(
             folder,
-            new Offer(whole, Math.max(label.orElseThrow().follows(), ShowEntry.serialIn(folder)), whole.recipe() == null ? null : copy.premise(date).orElse(null)));
+            new Offer(
+                whole,
+                Math.max(label.orElseThrow().follows(), ShowEntry.serialIn(folder)),
+                whole.recipe() == null ? null : copy.premise(date).orElse(null)));
       } else {
         requests.remove(folder);
       }

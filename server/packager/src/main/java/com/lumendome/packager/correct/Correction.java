@@ -2,7 +2,6 @@ package com.lumendome.packager.correct;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.lumendome.state.catalogue.Recipe;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.Catalog;
@@ -22,6 +21,7 @@ import com.lumendome.packager.encode.BasePicture;
 import com.lumendome.packager.encode.StoredSizes;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.state.catalogue.FilmCoding;
+import com.lumendome.state.catalogue.Recipe;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -62,8 +62,7 @@ public final class Correction implements ShowMaker {
     gops = video == null ? BaseGops.NONE : cut.gopsAfter(video.baseGops());
     film =
         sourceFilm.map(
-            it ->
-                new FilmCoding(filmAfter(it, cut, soundDigest()), source.video().codec()));
+            it -> new FilmCoding(filmAfter(it, cut, soundDigest()), source.video().codec()));
     // A manifest checks the title.
     var _ = new Manifest(title, cut.seconds(), 1, Digest.ZERO, video);
   }
@@ -109,7 +108,8 @@ public final class Correction implements ShowMaker {
   @Override
   public Digest recipe() {
     return Digest.of(
-        ("correction1\0" + source.manifest().id() + "\0" + title + edits(cut, soundDigest())).getBytes(UTF_8));
+        ("correction1\0" + source.manifest().id() + "\0" + title + edits(cut, soundDigest()))
+            .getBytes(UTF_8));
   }
 
   @Override
@@ -132,7 +132,8 @@ public final class Correction implements ShowMaker {
   public int write(ShowDraft draft) throws IOException {
     if (sound.isPresent()) {
       long baseBytes = (long) source.manifest().bitrates().meanBaseBytes();
-      draft.requireRoom(seconds(), baseBytes, sound.get().mostSeconds(cut.sourceSeconds()) * WORK_BYTES_A_SECOND);
+      draft.requireRoom(
+          seconds(), baseBytes, sound.get().mostSeconds(cut.sourceSeconds()) * WORK_BYTES_A_SECOND);
     }
     Path work = draft.folder().path().resolve("work");
     Folders.delete(work);

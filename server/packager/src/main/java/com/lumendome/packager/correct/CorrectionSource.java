@@ -39,7 +39,8 @@ public record CorrectionSource(ShowEntry show, boolean isRepeat, List<Cut> earli
         from.equals(title) && (kept != null || sound.isPresent())
             ? lineage.of(named).stream()
                 // A sound that has been replaced since is gone, and may be put back.
-                .filter(it -> isSame(it, kept, sound) || (kept == null && it.recipe().sound() != null))
+                .filter(
+                    it -> isSame(it, kept, sound) || (kept == null && it.recipe().sound() != null))
                 .findFirst()
                 .filter(it -> isSame(it, kept, sound))
             : Optional.empty();

@@ -1,6 +1,5 @@
 package com.lumendome.packager.correct;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.coding.BaseGops;
 import com.lumendome.media.range.ShowRange;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The stretches of a show that a correction keeps, in order, with gaps between them. */
 public record Cut(List<ShowRange> kept, int sourceSeconds) {

@@ -1,7 +1,5 @@
 package com.lumendome.packager.correct;
 
-import java.util.Comparator;
-import java.util.stream.Stream;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -17,8 +15,10 @@ import com.lumendome.packager.source.SourceSound;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -113,7 +113,9 @@ public record NewSound(
           "%s: its sound %s, and must be as long as the show before any cut, which lasts %d s"
               .formatted(
                   file,
-                  length > mostSeconds(seconds) ? "is longer" : "lasts " + Math.round(length) + " s",
+                  length > mostSeconds(seconds)
+                      ? "is longer"
+                      : "lasts " + Math.round(length) + " s",
                   mostSeconds(seconds)));
     }
     return new Decoded(samples, nearest);

@@ -64,7 +64,8 @@ class RandomVersionsTest {
         }
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError(
-            "-Dversions.seed=%d -Dversions.seeds=1%n%s".formatted(seed, String.join("\n", story.told)),
+            "-Dversions.seed=%d -Dversions.seeds=1%n%s"
+                .formatted(seed, String.join("\n", story.told)),
             e);
       }
     }
@@ -197,7 +198,8 @@ class RandomVersionsTest {
       Optional<Digest> sound = Optional.of(Digest.parse(digest(edit))).filter(_ -> kept == null);
       CorrectionSource found;
       try {
-        found = CorrectionSource.find(catalogue(), byTitle ? TITLE : idOf(named), TITLE, kept, sound);
+        found =
+            CorrectionSource.find(catalogue(), byTitle ? TITLE : idOf(named), TITLE, kept, sound);
       } catch (BadInputException sourceIsGone) {
         assertThat(isRepeat).as(sourceIsGone.getMessage()).isTrue();
         return () -> {};
@@ -214,7 +216,8 @@ class RandomVersionsTest {
               .map(it -> Objects.requireNonNull(it.film()).codec())
               .toList();
       About about = notes().of(show.id());
-      AboutDraft carried = CarriedNotes.after(cut, about, name -> Objects.requireNonNull(files.get(name)));
+      AboutDraft carried =
+          CarriedNotes.after(cut, about, name -> Objects.requireNonNull(files.get(name)));
       Premise premise =
           Premise.of(show.id(), Premise.sales(catalogue(), List.of(TITLE)), about, About.NONE);
       String saleBefore = idOf(Objects.requireNonNull(sold));
@@ -259,7 +262,7 @@ class RandomVersionsTest {
         Content now = selling();
         boolean mayWait =
             stocks.keySet().stream()
-                .anyMatch(it -> it.film == made.film && !it.edits.isEmpty() && !it.equals(made))
+                    .anyMatch(it -> it.film == made.film && !it.edits.isEmpty() && !it.equals(made))
                 || stock(made).codecs.size() == 1;
         assertThat(now).isIn(made, mayWait ? sold : made);
         sold = now;
@@ -316,7 +319,8 @@ class RandomVersionsTest {
           .as("reported on")
           .isEqualTo(Optional.ofNullable(sold == null ? lastSold : sold));
       Map<Content, Set<VideoCodec>> codecs = new HashMap<>();
-      for (ShowEntry show : catalogue().named(TITLE).stream().filter(ShowEntry::sellable).toList()) {
+      for (ShowEntry show :
+          catalogue().named(TITLE).stream().filter(ShowEntry::sellable).toList()) {
         Content content = Objects.requireNonNull(contents.get(show.id()));
         ShowEntry ticket = catalogue().onSale(show.id()).orElseThrow();
         Stream.concat(Stream.of(ticket), catalogue().twinOf(ticket).stream())
@@ -332,7 +336,8 @@ class RandomVersionsTest {
     }
 
     /** A song and a cue for each second, which name their author and that second of the film. */
-    private static AboutDraft draft(Content show, @Nullable String songs, @Nullable String captions) {
+    private static AboutDraft draft(
+        Content show, @Nullable String songs, @Nullable String captions) {
       List<Integer> seconds = show.seconds();
       AboutDraft draft = new AboutDraft();
       if (songs != null) {
@@ -347,7 +352,9 @@ class RandomVersionsTest {
             new Captions(
                 IntStream.range(0, captions.isEmpty() ? 0 : seconds.size())
                     .mapToObj(
-                        at -> new Captions.Cue(at * 1_000L, at * 1_000L + 500, captions + seconds.get(at)))
+                        at ->
+                            new Captions.Cue(
+                                at * 1_000L, at * 1_000L + 500, captions + seconds.get(at)))
                     .toList()));
       }
       return draft;
