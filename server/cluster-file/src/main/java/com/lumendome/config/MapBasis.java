@@ -1,5 +1,6 @@
 package com.lumendome.config;
 
+import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.slf4j.Logger;
@@ -34,6 +35,20 @@ public record MapBasis(Path file) {
       return Age.CURRENT;
     }
     return own.mapVersion() > 0 ? Age.OUTDATED : Age.UNKNOWN;
+  }
+
+  /** The file that founds a cluster is never applied, so whoever sees that it did notes it. */
+  public void noteIfItFounded(MapEdition latest) {
+    try {
+      if (latest.isFounding()
+          && latest.index() > 0
+          && !note().read().equals(latest)
+          && latest.says(new MapInFile(file).asWritten())) {
+        set(latest);
+      }
+    } catch (BadInputException e) {
+      LOG.debug("{} has a mistake, which its reader reports", file, e);
+    }
   }
 
   /** The file may lie in a folder that cannot be written to, and then counts as a template. */

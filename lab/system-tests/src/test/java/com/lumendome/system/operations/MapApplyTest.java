@@ -112,6 +112,20 @@ class MapApplyTest {
   }
 
   @Test
+  void neitherTheFoundingFileNorACopyThatACommandSawUndoesALaterEdit() throws IOException {
+    runOn(LONE);
+    Path copy = Files.copy(machines, folder.resolve("copy.yaml"));
+    InProcess.lumen(copy, 3, "status");
+    InProcessCluster.soon(() -> assertThat(folder.resolve(".machines.yaml.map")).exists());
+    apply(0, TWO_SITES);
+
+    for (Path file : List.of(copy, machines)) {
+      MapText.setSites(file, layout, LONE.replace("8000", "7000"));
+      assertThat(InProcess.lumen(file, 2, "map apply")).contains("map pull", "--overwrite");
+    }
+  }
+
+  @Test
   void aTemplateIsAppliedAgainAndAgainAndLeftAsItIs() throws IOException {
     runOn(LONE);
     for (String sites : List.of(TWO_SITES, TWO_SITES, LONE, TWO_SITES)) {

@@ -82,6 +82,7 @@ public final class ClusterArgument {
     KnownMap map = way.apply(own, path);
     alone = !map.heard() && map.doubt().isPresent();
     differs = !map.cluster().mapDigest().equals(own.mapDigest());
+    new MapBasis(path).noteIfItFounded(map.edition());
     age = differs ? new MapBasis(path).ageOf(own, map.edition()) : MapBasis.Age.CURRENT;
     if (differs && !editCounts) {
       say(

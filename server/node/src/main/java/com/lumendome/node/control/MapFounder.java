@@ -1,6 +1,7 @@
 package com.lumendome.node.control;
 
 import com.lumendome.config.ClusterFile;
+import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapEdition;
 import com.lumendome.config.MapInFile;
 import com.lumendome.control.ControlLog;
@@ -47,6 +48,7 @@ public final class MapFounder {
     }
     if (latest.isWhole()) {
       seenWhole = latest;
+      new MapBasis(node.clusterFile()).noteIfItFounded(latest);
       return;
     }
     try {
