@@ -40,7 +40,11 @@
           <execution>
             <goals><goal>add-test-source</goal></goals>
             <configuration>
-              <sources><source>src/fixtures/java</source></sources>
+              <sources>
+                <source>src/fixtures/java</source>
+                <source>../control-log/src/fixtures/java</source>
+                <source>../control-state/src/fixtures/java</source>
+              </sources>
             </configuration>
           </execution>
         </executions>

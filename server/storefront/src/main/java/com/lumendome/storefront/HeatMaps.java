@@ -1,5 +1,6 @@
 package com.lumendome.storefront;
 
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.CrowdMap;
@@ -57,7 +58,8 @@ final class HeatMaps {
       throw new BadInputException("until_s comes 1 to " + MOST_SECONDS + " s after from_s");
     }
     try (Closeable _ = turns.take()) {
-      long index = inquiry.catchUp();
+      inquiry.catchUp();
+      EntryName position = inquiry.log().lastEntry();
       Version version = inquiry.version(request.path("show"));
       ShowEntry show = version.show();
       int untilS = Math.min(askedUntilS, show.seconds());
@@ -73,7 +75,7 @@ final class HeatMaps {
                 .gather(
                     Gatherers.mapConcurrent(
                         WINDOWS_AT_ONCE,
-                        (MapWindow it) -> fetch(client, groups.forWindow(it), failed, it, index)))
+                        (MapWindow it) -> fetch(client, groups.forWindow(it), failed, it, position)))
                 .flatMap(List::stream)
                 .filter(second -> second.atS >= fromS && second.atS < untilS)
                 // Viewers of a twin that was sold alone give the seconds that the show lacks.
@@ -86,8 +88,8 @@ final class HeatMaps {
 
   /** A store that has failed is not waited for again. */
   private static List<Second> fetch(
-      OperatorClient client, List<String> group, Set<String> failed, MapWindow window, long index) {
-    String path = TraceServer.MAPS_PATH + window.show() + "/" + window.number() + "?log=" + index;
+      OperatorClient client, List<String> group, Set<String> failed, MapWindow window, EntryName position) {
+    String path = TraceServer.MAPS_PATH + window.show() + "/" + window.number() + "?" + TraceServer.query(position);
     String why = "";
     for (String store : group) {
       try {

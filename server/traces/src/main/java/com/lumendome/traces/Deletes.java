@@ -1,5 +1,7 @@
 package com.lumendome.traces;
 
+import com.lumendome.state.erasures.Generations;
+import com.lumendome.traces.wire.ClosedGeneration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
@@ -24,13 +26,18 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A set of tombstones, and what they mean. The order in which they are learned does not matter. */
+/**
+ * A set of tombstones and of erased generations, and what they mean. The order in which they are
+ * learned does not matter to what is deleted.
+ */
 public final class Deletes {
   /** A show that cannot exist, whose tombstones are a group's notes on its disks and streams. */
-  static final Digest NOTES = Digest.of("the groups of trace stores".getBytes(UTF_8));
+  public static final Digest NOTES = Digest.of("the groups of trace stores".getBytes(UTF_8));
 
   private final Set<Tombstone> all = new HashSet<>();
   private final Map<Digest, Integer> generations = new HashMap<>();
+  private final Map<Digest, Map<Integer, ClosedGeneration>> closed = new HashMap<>();
+  private final Map<Digest, Set<Integer>> erased = new HashMap<>();
   private final Map<String, DiskClaim> claims = new HashMap<>();
   private final Set<Ban> namedBans = new HashSet<>();
   private final Set<Ban> namelessBans = new HashSet<>();
@@ -58,6 +65,9 @@ public final class Deletes {
       fingerprint ^= Digest.of(tombstone.encode()).word0();
 
       if (isGroupNote(tombstone)) {
+        ClosedGeneration.in(tombstone)
+            .ifPresent(
+                it -> closed.computeIfAbsent(it.show(), _ -> new HashMap<>()).putIfAbsent(it.name(), it));
         LeftOutOfMaps.in(tombstone)
             .ifPresent(it -> leftOut.computeIfAbsent(it.stream(), _ -> new ArrayList<>()).add(it));
         LeftOutRun.in(tombstone)
@@ -79,6 +89,42 @@ public final class Deletes {
         BanNote.banIn(tombstone).ifPresent(ban -> learnBan(ban, !holdsNotes(tombstone.show())));
       }
     }
+  }
+
+  /** That is no tombstone, since each store takes it from the control log alone. */
+  public void learnErased(Digest show, int name) {
+    if (erased.computeIfAbsent(show, _ -> new HashSet<>()).add(name)) {
+      fingerprint ^= Digest.of((show + " " + name).getBytes(UTF_8)).word0();
+      count++;
+    }
+  }
+
+  public Optional<ClosedGeneration> closing(Digest show, int generation) {
+    return Optional.ofNullable(
+        closed.getOrDefault(show, Map.of()).get(Generations.nameOf(generation)));
+  }
+
+  /** This generation or, if it is closed, the one that has followed it. */
+  public int firstOpenFrom(Digest show, int generation) {
+    int open = generation;
+    for (int left = closed.getOrDefault(show, Map.of()).size(); left > 0; left--) {
+      Optional<ClosedGeneration> note = closing(show, open);
+      if (note.isEmpty()) {
+        break;
+      }
+      open = note.get().next();
+    }
+    return open;
+  }
+
+  /** By {@link Generations#nameOf name}. */
+  public Set<Integer> erased(Digest show) {
+    return Collections.unmodifiableSet(erased.getOrDefault(show, Set.of()));
+  }
+
+  /** Those that have lost generations, named or counted. */
+  public List<Digest> erasedShows() {
+    return Stream.concat(erased.keySet().stream(), wholeShows().stream()).distinct().toList();
   }
 
   private void learnBan(Ban ban, boolean named) {
@@ -116,7 +162,7 @@ public final class Deletes {
     return expiries;
   }
 
-  /** The one in which the show's chunks are kept now; see {@link ShowDelete}. */
+  /** The lowest counted one of which chunks are kept; see {@link ShowDelete}. */
   public int generation(Digest show) {
     return generations.getOrDefault(show, 0);
   }
@@ -152,8 +198,7 @@ public final class Deletes {
 
   /** Whether the viewer's chunks of the show are deleted, past and future. */
   public boolean bans(Digest show, String viewer) {
-    return eraserOf(show, viewer, generation(show)) != null
-        || namelessBanOf(show, viewer).isPresent();
+    return banOf(show, viewer) != null || namelessBanOf(show, viewer).isPresent();
   }
 
   /** Whether the entry is a deleted chunk, even if the store is still searching for its viewer. */
@@ -197,13 +242,23 @@ public final class Deletes {
   }
 
   public @Nullable Tombstone eraserOf(Digest show, String viewer, int generation) {
-    Tombstone inShow = new Tombstone(show, viewer);
-    Tombstone everywhere = new Tombstone(Tombstone.EVERY_SHOW, viewer);
-    if (has(inShow) || has(everywhere)) {
-      return has(inShow) ? inShow : everywhere;
+    Tombstone ban = banOf(show, viewer);
+    return ban != null ? ban : eraserOf(show, generation);
+  }
+
+  /** What stands in for everybody's chunks of this generation, if they are erased. */
+  public @Nullable Tombstone eraserOf(Digest show, int generation) {
+    if (erased(show).contains(Generations.nameOf(generation))) {
+      return closing(show, generation).orElseThrow().note();
     }
     return generation < generation(show)
         ? new ShowDelete(show, generation(show)).tombstone()
         : null;
+  }
+
+  private @Nullable Tombstone banOf(Digest show, String viewer) {
+    Tombstone inShow = new Tombstone(show, viewer);
+    Tombstone everywhere = new Tombstone(Tombstone.EVERY_SHOW, viewer);
+    return has(inShow) ? inShow : has(everywhere) ? everywhere : null;
   }
 }

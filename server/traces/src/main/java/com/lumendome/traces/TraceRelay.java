@@ -112,7 +112,9 @@ public final class TraceRelay implements PeerMachine {
         named.isEmpty()
             ? Map.of()
             : named.getOrDefault(StoreGroups.name(groups.forViewer(viewer)), Map.of());
-    return Math.max(Erasures.in(log).generation(show), ofGroup.getOrDefault(show, 0));
+    Erasures logged = Erasures.in(log);
+    Integer told = ofGroup.get(show);
+    return told == null || logged.hasLeft(show, told) ? logged.generation(show) : told;
   }
 
   /** Whether the node's messages belong to this relay. */

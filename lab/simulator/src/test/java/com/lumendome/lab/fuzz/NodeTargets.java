@@ -37,7 +37,7 @@ final class NodeTargets {
       "refusals":0,"pt":7,"mtp":null,"end":"left","cause":null}
       """;
   private static final String ERASURE =
-      "{\"kind\":\"EraseShow\",\"show\":\"%s\",\"generation\":7,\"era\":\"e\"}"
+      "{\"kind\":\"CloseGenerations\",\"show\":\"%s\",\"held\":[7],\"count\":0,\"era\":\"e\"}"
           .formatted("ab".repeat(32));
 
   private NodeTargets() {}

@@ -112,7 +112,7 @@ class RestoredFoldersTest {
                 SHOW,
                 "dan",
                 new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, new Pose(0, 0)))).encode())
-            .inGeneration(client.readAll().deletes().generation(SHOW));
+            .inGeneration(client.erasures().summary().of(SHOW.toString()).generation());
     try (OperatorClient operator = new OperatorClient(club.cluster(), Duration.ofSeconds(30))) {
       soon(() -> operator.call("traces1", "POST", TraceServer.RESTORE_PATH, chunk.encode()));
     }

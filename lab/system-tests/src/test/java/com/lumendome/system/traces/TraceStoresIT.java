@@ -535,13 +535,17 @@ class TraceStoresIT {
   @Test
   void aShowsDeleteThatReachedOneStoreErasesNothingLater() throws Exception {
     save(chunk("ann", 0)).join();
+    String path = TraceServer.SHOWS_PATH + SHOW + "/before/9000000";
     List.of("traces2", "traces3").forEach(rig::kill);
-    call("traces1", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000");
+    assertThatThrownBy(() -> call("traces1", "DELETE", path)).hasMessageContaining("nothing was deleted");
     rig.kill("traces1");
     rig.start(rig.stores());
     assertThat(save(chunk("bob", 0)).join()).isEqualTo(UploadResult.SAVED);
-    call("traces2", "DELETE", TraceServer.SHOWS_PATH + SHOW + "/before/9000000");
-    assertThat(viewers()).containsExactly("bob");
+    assertThat(viewers()).containsExactly("ann", "bob");
+    call("traces1", "DELETE", path);
+    assertThat(save(chunk("cyd", 0)).join()).isEqualTo(UploadResult.SAVED);
+    call("traces2", "DELETE", path);
+    assertThat(viewers()).containsExactly("cyd");
     assertThat(deleteOverHttp(SHOW)).isEqualTo(9_000_001);
   }
 

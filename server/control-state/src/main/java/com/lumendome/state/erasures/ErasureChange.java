@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 
-/** A change of the {@link Erasures}. To repeat one changes nothing. Shows are named by id. */
+/** A change of the {@link Erasures}. Shows are named by id. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "kind")
 public sealed interface ErasureChange {
   /**
@@ -39,7 +39,7 @@ public sealed interface ErasureChange {
   }
 
   /**
-   * Deletes everybody's traces of a show, unless it has reached that generation.
+   * How release 0.7 deleted a show's traces: all below this generation, unless it had reached that.
    *
    * @param era the name of the one that begins
    */
@@ -47,20 +47,37 @@ public sealed interface ErasureChange {
     public EraseShow {
       Json.requirePresent(show, era);
     }
+  }
 
-    /**
-     * The delete that follows this generation. Its step is random, so that a restored log does not
-     * use the generation of a delete that it has lost, and take that one's later chunks for its
-     * own.
-     */
-    public static EraseShow after(String show, int generation) {
-      int last = Math.max(generation, Erasures.FIRST_GENERATION);
-      int room = Math.clamp((Erasures.MAX_GENERATION - last) / 1_000, 1, 4_000);
-      return before(show, last + 1 + new SecureRandom().nextInt(room));
+  /**
+   * The first step of a show's delete, which destroys nothing. It closes every generation that the
+   * log knows, and opens another.
+   *
+   * @param held those that stores have, which may be of a lost branch
+   * @param era the name of the one that begins
+   * @param count the delete's number, if its caller has chosen one to make repeats harmless; or 0
+   */
+  record CloseGenerations(String show, Set<Integer> held, String era, int count) implements ErasureChange {
+    public CloseGenerations {
+      Json.requirePresent(show, held, era);
     }
 
-    public static EraseShow before(String show, int generation) {
-      return new EraseShow(show, generation, "%016x".formatted(new SecureRandom().nextLong()));
+    public int next() {
+      return Generations.drawnFrom(era);
+    }
+  }
+
+  /**
+   * The second step, once two stores of every group take no more chunks of these generations.
+   *
+   * @param run the one in which the stores have said so
+   * @param count the least that {@link ShowEras#generation} is afterwards
+   */
+  record EraseGenerations(
+      String show, Set<Integer> generations, Set<String> eras, int run, int count)
+      implements ErasureChange {
+    public EraseGenerations {
+      Json.requirePresent(show, generations, eras);
     }
   }
 

@@ -1,5 +1,7 @@
 package com.lumendome.state.erasures;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
@@ -40,7 +42,7 @@ public final class Erasures implements ControlPart, DenialHolder {
   /** Above the generations that earlier releases drew, so it erases any disk of theirs. */
   public static final int FIRST_GENERATION = 6_000_000;
 
-  /** A chunk's encoding has no room for more. */
+  /** The last that is counted. Those above it are drawn; see {@link Generations}. */
   public static final int MAX_GENERATION = 9_999_999;
 
   /** Nothing in it changes. */
@@ -49,6 +51,8 @@ public final class Erasures implements ControlPart, DenialHolder {
   private final ControlView state;
   private final Bans bans = new Bans();
   private volatile Standing standing = new Standing(false, Set.of(), Map.of());
+
+  private volatile Generations generations = Generations.NONE;
 
   private Erasures(ControlView state) {
     this.state = state;
@@ -83,6 +87,31 @@ public final class Erasures implements ControlPart, DenialHolder {
 
   /** The one in which the show's chunks are saved now. */
   public int generation(Digest show) {
+    return generations.present(show).orElseGet(() -> countedGeneration(show));
+  }
+
+  /** Whether the show was saved in that generation before the present one. */
+  public boolean hasLeft(Digest show, int generation) {
+    int present = generation(show);
+    return Generations.isDrawn(generation)
+        ? generation != present && generations.knows(show, generation)
+        : generation < present;
+  }
+
+  public Generations generations() {
+    return generations;
+  }
+
+  /** Stores keep no chunk of a counted generation below this one. */
+  public int countedGeneration(Digest show) {
+    // In this order, since the first erasure raises the count.
+    int count = deleteCount(show);
+    ShowGenerations its = generations.of(show);
+    return its.closed().isEmpty() ? count : its.counted();
+  }
+
+  /** See {@link ShowEras#generation}. */
+  public int deleteCount(Digest show) {
     Map<String, ShowEras> shows = standing.shows;
     ShowEras eras = shows.isEmpty() ? null : shows.get(show.toString());
     return eras == null ? 0 : eras.generation();
@@ -101,6 +130,8 @@ public final class Erasures implements ControlPart, DenialHolder {
     switch (Json.read(bytes, ErasureChange.class)) {
       case BanViewers change -> ban(change);
       case EraseShow change -> erase(change);
+      case CloseGenerations change -> close(change);
+      case EraseGenerations change -> erase(change);
       case RememberErased change -> alter(change.show(), it -> it.remembering(change.eras()));
       case RestoreEras change -> alter(change.show(), it -> it.restoring(change.eras()));
       case TakeOverStores change -> takeOver(change);
@@ -120,7 +151,45 @@ public final class Erasures implements ControlPart, DenialHolder {
     news.forEach(bans::add);
   }
 
+  private void close(CloseGenerations change) {
+    if (!state.has(Format.OF_0_8)) {
+      throw new BadInputException(Causes.describe(FormatGate.closedTo("a show's delete")));
+    }
+    Generations closed =
+        generations.closing(change, summary().of(Digest.parse(change.show()).toString()));
+    comeIntoForce();
+    generations = closed;
+    alter(change.show(), it -> it.opening(change.era()));
+  }
+
+  private void erase(EraseGenerations change) {
+    generations = generations.erasing(change);
+    Set<String> eras = new TreeSet<>(change.eras());
+    change.generations().stream()
+        .filter(Generations::isDrawn)
+        .forEach(generation -> eras.add(Generations.eraOf(generation)));
+    alter(change.show(), it -> it.erasing(eras, change.count()));
+  }
+
+  /** The log may be one that was restored to before an earlier gate. */
+  @Override
+  public void convert(Format to, long index) {
+    if (to == Format.OF_0_8) {
+      generations = generations.inNewRun(state.lastEntry().epoch() + " " + index);
+    }
+  }
+
+  @Override
+  public void rebuilt(long epoch) {
+    if (state.has(Format.OF_0_8)) {
+      generations = generations.inNewRun(Long.toString(epoch));
+    }
+  }
+
   private void erase(EraseShow change) {
+    if (state.has(Format.OF_0_8)) {
+      throw new BadInputException("a delete must name the generations that it erases");
+    }
     if (change.generation() < 1 || change.generation() > MAX_GENERATION) {
       throw new BadInputException("a generation is 1 to " + MAX_GENERATION);
     }
@@ -153,7 +222,7 @@ public final class Erasures implements ControlPart, DenialHolder {
     standing = new Standing(standing.inForce, standing.lineages, shows);
   }
 
-  /** A show's delete would also take what was saved since it was lost, so the operator decides. */
+  /** A restore may have been meant to undo a show's delete, so the operator decides. */
   @Override
   public List<Lost> missingFrom(ControlView log, long sharedUpTo) {
     Erasures present = in(log);
@@ -189,12 +258,18 @@ public final class Erasures implements ControlPart, DenialHolder {
         new Standing(
             standing.inForce, new TreeSet<>(standing.lineages), new TreeMap<>(standing.shows)),
         out);
+    if (state.has(Format.OF_0_8)) {
+      Json.save(generations, out);
+    }
     bans.save(out);
   }
 
   @Override
   public void load(DataInput in) throws IOException {
     standing = Json.load(in, Standing.class);
+    if (state.has(Format.OF_0_8)) {
+      generations = Json.load(in, Generations.class);
+    }
     bans.load(in);
   }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * has a random name, so a backup can say which it holds, and no clock or counter has to decide
  * whether that was deleted since.
  *
- * @param generation stores keep no chunk of a lower one
+ * @param generation rises with each delete. Up to release 0.7 chunks were saved in it
  * @param held the present era, and those that were restored into it
  * @param erased those that were deleted, here or in a cluster whose backup was restored here
  */
@@ -37,6 +37,17 @@ public record ShowEras(int generation, Set<String> held, Set<String> erased) {
 
   ShowEras deleted(int nextGeneration, String nextEra) {
     return new ShowEras(nextGeneration, Set.of(nextEra), union(erased, held));
+  }
+
+  ShowEras opening(String era) {
+    return new ShowEras(generation, union(held, Set.of(era)), erased);
+  }
+
+  ShowEras erasing(Set<String> eras, int leastCount) {
+    return new ShowEras(
+        Math.max(generation, leastCount),
+        held.stream().filter(era -> !eras.contains(era)).collect(Collectors.toSet()),
+        union(erased, eras));
   }
 
   ShowEras restoring(Set<String> eras) {

@@ -1,5 +1,7 @@
 package com.lumendome.state.erasures;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.DenialHolder.Ask;
@@ -90,9 +92,44 @@ class ErasuresTest {
   }
 
   @Test
-  void aShowsDeleteErasesItsEraAndTheRestoredOnesOnce() {
+  void aShowsDeleteErasesTheErasThatItHasClosed() {
+    commit(log, new RestoreEras(ID, Set.of("theirs")), new CloseGenerations(ID, Set.of(), "second", 0));
+    assertThat(Erasures.in(log).summary().of(ID).erased()).isEmpty();
+    EraseGenerations erasure = secondStep(log);
+    commit(log, new CloseGenerations(ID, Set.of(), "third", 0), erasure, new RestoreEras(ID, Set.of("ours")));
+    assertThat(Erasures.in(log).summary().of(ID))
+        .isEqualTo(
+            new ShowEras(Erasures.FIRST_GENERATION, Set.of("second", "third"), Set.of("ours", "theirs")));
+    assertThat(Erasures.in(log).generations().of(SHOW).erased()).containsExactly(0);
+  }
+
+  @Test
+  void nothingIsErasedThatThisRunOfTheLogHasNotSeenClosed() {
+    commit(log, new CloseGenerations(ID, Set.of(), "second", 0));
+    EraseGenerations erasure = secondStep(log);
+    assertThat(erasure.proposeTo(new MemoryLog("ours")).join()).isInstanceOf(Outcome.Refused.class);
+    log.rebuild(1);
+    assertThat(erasure.proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(new EraseShow(ID, 1, "e").proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+  }
+
+  @Test
+  void eachRebuildAndTheGateOpenAGenerationAndARebuildBeforeTheGateDoesNot() {
+    log.beginIn(Format.OF_0_7).rebuild(1);
+    assertThat(Erasures.in(log).generation(SHOW)).isZero();
+    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    FormatGate.pass(log).join().orThrow();
+    int atGate = Erasures.in(log).generation(SHOW);
+    log.rebuild(2);
+    int rebuilt = Erasures.in(log).generation(SHOW);
+    delete(log, "second");
+    assertThat(Erasures.in(log).generations().of(SHOW).erased()).containsExactlyInAnyOrder(0, atGate, rebuilt);
+  }
+
+  @Test
+  void aDeleteOfRelease07ErasesItsEraAndTheRestoredOnesOnce() {
     commit(
-        log,
+        log.beginIn(Format.OF_0_7),
         new RestoreEras(ID, Set.of("theirs")),
         new EraseShow(ID, 1, "second"),
         new EraseShow(ID, 1, "repeat"),
@@ -106,7 +143,7 @@ class ErasuresTest {
   void duringAnUpgradeNothingIsDeletedUntilTheStoresAreTakenOverWhichHappensOnce() {
     FormatGate.pass(log.beginIn(Format.OF_0_6)).join().orThrow();
     assertThat(ANN.proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
-    assertThat(new EraseShow(ID, 1, "e").proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
     commit(
         log,
         new TakeOverStores(Set.of(7L), Map.of(ID, 3)),
@@ -117,20 +154,24 @@ class ErasuresTest {
         .containsExactly(true, false, true);
     assertThat(Erasures.in(new MemoryLog("other")).summary().owns(summary.newLineage(-1)))
         .isFalse();
-    assertThat(Erasures.in(log).generation(SHOW)).isEqualTo(3);
+    assertThat(Erasures.in(log).countedGeneration(SHOW)).isEqualTo(3);
   }
 
   @Test
   void aSnapshotHoldsAll() throws IOException {
-    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN, new EraseShow(ID, 1, "second"));
+    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN);
+    log.rebuild(1);
+    delete(log, "second");
     Erasures loaded = throughASnapshot();
+    assertThat(loaded.generations()).isEqualTo(Erasures.in(log).generations());
     assertThat(loaded.summary()).isEqualTo(Erasures.in(log).summary());
     assertThat(loaded.fingerprint()).isEqualTo(Erasures.in(log).fingerprint()).isNotZero();
   }
 
   @Test
   void aPartedCopyHandsBansBackAndOnlyAsksAboutAShow() {
-    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN, new EraseShow(ID, 1, "second"));
+    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN);
+    delete(log, "second");
     MemoryLog restored = new MemoryLog("ours");
     for (Lost lost : Erasures.in(log).missingFrom(restored, 0)) {
       if (lost instanceof Repeat(byte[] change)) {
@@ -144,8 +185,17 @@ class ErasuresTest {
         .singleElement()
         .isInstanceOfSatisfying(Ask.class, ask -> assertThat(ask.text()).contains("--show " + ID));
 
-    commit(restored, new EraseShow(ID, 1, "again"));
+    delete(restored, "again");
     assertThat(Erasures.in(log).missingFrom(restored, 0)).isEmpty();
+  }
+
+  private static void delete(MemoryLog in, String nextEra) {
+    commit(in, new CloseGenerations(ID, Set.of(), nextEra, 0));
+    commit(in, secondStep(in));
+  }
+
+  private static EraseGenerations secondStep(MemoryLog in) {
+    return Erasures.in(in).generations().erasureOf(SHOW);
   }
 
   private static void commit(MemoryLog to, ErasureChange... changes) {

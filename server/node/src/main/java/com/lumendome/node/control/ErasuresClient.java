@@ -1,5 +1,15 @@
 package com.lumendome.node.control;
 
+import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
+import com.lumendome.state.erasures.ErasureLog;
+import com.lumendome.state.erasures.Generations;
+import java.util.Optional;
+import java.util.function.Supplier;
+import com.lumendome.control.FormatGate;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.LostChanges;
@@ -21,8 +31,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletionException;
 
 /** The {@link Erasures} as the operator's commands reach them. Calls block. */
-public final class ErasuresClient implements AutoCloseable {
+public final class ErasuresClient implements ErasureLog, AutoCloseable {
   private static final String PATH = "/v1/erasures";
+  private static final String GENERATIONS_PATH = PATH + "/generations";
+  private static final String POSITION_PATH = PATH + "/position";
   private static final String BANS_PATH = PATH + "/bans/";
 
   /** A registrar tries to read the log for 3 s. */
@@ -40,14 +52,9 @@ public final class ErasuresClient implements AutoCloseable {
 
   /** For a member of the log that has not started yet. */
   public static void serve(Node node, ControlLog log) {
-    node.routes()
-        .get(
-            PATH,
-            Access.OPERATOR,
-            _ -> {
-              awaitRead(log);
-              return Response.json(Erasures.in(log).summary());
-            });
+    serveRead(node, log, PATH, () -> Erasures.in(log).summary());
+    serveRead(node, log, GENERATIONS_PATH, () -> Erasures.in(log).generations());
+    serveRead(node, log, POSITION_PATH, log::lastEntry);
     node.routes()
         .get(
             BANS_PATH + "{viewer}/{show}",
@@ -57,6 +64,17 @@ public final class ErasuresClient implements AutoCloseable {
                   new Ban(Digest.parse(request.path("viewer")), Digest.parse(request.path("show")));
               awaitRead(log);
               return Response.json(Erasures.in(log).has(ban));
+            });
+  }
+
+  private static void serveRead(Node node, ControlLog log, String path, Supplier<?> answer) {
+    node.routes()
+        .get(
+            path,
+            Access.OPERATOR,
+            _ -> {
+              awaitRead(log);
+              return Response.json(answer.get());
             });
   }
 
@@ -92,18 +110,37 @@ public final class ErasuresClient implements AutoCloseable {
     }
   }
 
-  /** One that is at least that of every change committed before the call. */
-  public long index() throws IOException {
+  /** Registrars of release 0.7 tell no epoch, so before the gate it has none. */
+  @Override
+  public EntryName position() throws IOException {
+    ControlView now = view();
+    return now.has(Format.OF_0_8)
+        ? read(POSITION_PATH, EntryName.class)
+        : new EntryName(Ancestry.NO_EPOCH, now.index());
+  }
+
+  @Override
+  public Generations generations() throws IOException {
+    return generationsPastGate().orElseThrow(() -> FormatGate.closedTo("a show's delete"));
+  }
+
+  public Optional<Generations> generationsPastGate() throws IOException {
+    return view().has(Format.OF_0_8)
+        ? Optional.of(read(GENERATIONS_PATH, Generations.class))
+        : Optional.empty();
+  }
+
+  private ControlView view() throws IOException {
     try {
-      return log.readIndex().join();
-    } catch (CompletionException e) {
+      return log.view();
+    } catch (LogUnavailableException e) {
       throw unread(e);
     }
   }
 
-  /** Returns its index, or throws as {@link com.lumendome.control.Outcome#orThrow} does. */
-  public long commit(ErasureChange change) {
-    return change.proposeTo(log).join().orThrow().index();
+  @Override
+  public void commit(ErasureChange change) {
+    change.proposeTo(log).join().orThrow();
   }
 
   /**

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
@@ -61,7 +62,7 @@ class UploadsAndDeletesTest {
     assertThat(bob.got(Receipt.class))
         .extracting(Receipt::outcome)
         .containsExactly(Receipt.Outcome.SAVED);
-    assertThat(rig.lastUpload.generation()).isEqualTo(Erasures.FIRST_GENERATION);
+    assertThat(rig.lastUpload.generation()).isEqualTo(Erasures.in(log).generation(SiteRig.SHOW)).isNotZero();
   }
 
   @Test
@@ -97,7 +98,7 @@ class UploadsAndDeletesTest {
   }
 
   private void deleteShow() {
-    EraseShow.before(SiteRig.SHOW.toString(), 1).proposeTo(log).join().orThrow();
+    new CloseGenerations(SiteRig.SHOW.toString(), Set.of(), "next", 0).proposeTo(log).join().orThrow();
   }
 
   private void upload(SiteRig.Viewer viewer) {

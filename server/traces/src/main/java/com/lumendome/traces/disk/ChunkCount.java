@@ -38,7 +38,7 @@ public final class ChunkCount {
           pass.from,
           (key, _) -> {
             if (++count == until) {
-              passes.addFirst(new Pass(pass.scan, pass.prefix, Layout.after(key)));
+              passes.addFirst(new Pass(pass.scan, pass.prefix, Layout.afterChunk(key)));
             }
             return count < until;
           });

@@ -1,5 +1,9 @@
 package com.lumendome.traces.disk;
 
+import java.util.ArrayList;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.Objects;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -38,13 +42,25 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
   }
 
   /**
-   * A disk takes no chunk of a generation before it has erased the earlier ones, so all go. Their
-   * slots can no longer be found, and are left to {@link #emptySlots}. Returns as {@link
-   * #eraseViewer}.
+   * Erases the show's generations that pass the test. Their slots can no longer be found, and are
+   * left to {@link #emptySlots}. Returns as {@link #eraseViewer}.
+   *
+   * @param counted the generation of the chunks that are on no shelf
    */
-  boolean eraseShow(Digest show, List<Change> changes) {
+  boolean eraseShow(Digest show, int counted, IntPredicate goes, List<Change> changes) {
     byte[] chunks = Layout.chunksOf(show);
     held.slots().forgetAll();
+    SlotDirectory directory = held.slots().directory();
+    for (int generation : directory.shelvesOf(show)) {
+      if (goes.test(generation)) {
+        directory.removeShelf(show, generation);
+        eraseAll(Layout.onShelf(chunks, generation), changes);
+        eraseAll(Layout.stretchesOnShelf(show, generation), changes);
+      }
+    }
+    if (!goes.test(counted)) {
+      return false;
+    }
     for (byte[] prefix :
         List.of(chunks, Layout.index(show), Layout.inDirectory(chunks), Layout.stretches(show))) {
       eraseAll(prefix, changes);
@@ -53,27 +69,41 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
   }
 
   /**
-   * Erases up to {@code most} of the slots that a show's delete has left.
+   * Erases up to {@code most} of the slots that a show's deletes have left.
    *
+   * @param standInOf gives null for a generation that is kept
    * @param from what the last call returned, or null to begin
    * @return where to go on, or null if no slot is left
    */
   byte @Nullable [] emptySlots(
-      ShowDelete delete, byte @Nullable [] from, int most, List<Change> changes) {
-    byte[] prefix = Layout.slotsOf(delete.show());
-    byte[] living = Layout.join(prefix, Layout.number(delete.generation()));
-    TreeSet<byte[]> rows = new TreeSet<>(Arrays::compareUnsigned);
-    storage.scan(
-        prefix,
-        from == null ? prefix : from,
-        (row, _) -> Arrays.compareUnsigned(row, living) < 0 && rows.add(row) && rows.size() < most);
-    for (byte[] row : rows) {
-      long slot = ByteBuffer.wrap(row).getLong(living.length);
-      eraseAll(Slot.rows(slot), changes);
-      changes.add(new Change(Slot.ownerRow(slot), Layout.key(delete.tombstone())));
-      changes.add(new Change(row, null));
+      Digest show,
+      IntFunction<@Nullable Tombstone> standInOf,
+      byte @Nullable [] from,
+      int most,
+      List<Change> changes) {
+    byte[] prefix = Layout.slotsOf(show);
+    int room = most;
+    for (byte[] first = storage.firstKey(prefix, from == null ? prefix : from); first != null; ) {
+      byte[] generation = Arrays.copyOf(first, prefix.length + Integer.BYTES);
+      Tombstone standIn = standInOf.apply(ByteBuffer.wrap(first).getInt(prefix.length));
+      if (standIn != null) {
+        List<byte[]> rows = new ArrayList<>();
+        int wanted = room;
+        storage.scan(generation, first, (row, _) -> rows.add(row) && rows.size() < wanted);
+        for (byte[] row : rows) {
+          long slot = ByteBuffer.wrap(row).getLong(generation.length);
+          eraseAll(Slot.rows(slot), changes);
+          changes.add(new Change(Slot.ownerRow(slot), Layout.key(standIn)));
+          changes.add(new Change(row, null));
+        }
+        room -= rows.size();
+        if (room == 0) {
+          return rows.getLast();
+        }
+      }
+      first = storage.firstKey(prefix, Layout.afterAll(generation));
     }
-    return rows.size() < most ? null : rows.last();
+    return null;
   }
 
   /** As {@link #emptySlots}, for the slots that a viewer's delete has left under a prefix. */
@@ -81,7 +111,7 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
       byte[] prefix, Tombstone delete, byte @Nullable [] from, int most, List<Change> changes) {
     List<Slot> slots = held.slots().listed(prefix, from == null ? prefix : from, most);
     slots.forEach(slot -> eraseSlot(slot, delete, changes));
-    if (slots.size() == most) {
+    if (slots.size() >= most) {
       return slots.getLast().viewing;
     }
     held.slots().emptied(prefix, changes);
@@ -96,10 +126,9 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
    */
   int expireSlot(long number, Predicate<byte[]> hasExpired, List<Change> changes) {
     byte[] owner = storage.get(Slot.ownerRow(number));
-    Slot slot =
-        owner == null || Layout.startsWith(owner, Layout.TOMBSTONES)
-            ? null
-            : held.slots().of(owner);
+    Slot owned =
+        owner == null || Layout.startsWith(owner, Layout.TOMBSTONES) ? null : Slot.decode(owner);
+    Slot slot = owned == null ? null : held.slots().of(owned.viewing, owned.generation);
     if (slot == null || slot.number != number) {
       return 0;
     }
@@ -140,7 +169,7 @@ record Eraser(Storage storage, HeldEntries held, WindowIndex index, PurgeNotes n
   private void eraseSlot(Slot slot, List<Change> changes) {
     held.slots().forget(slot);
     index.stretchRowsOf(slot).forEach(row -> erase(row, changes));
-    erase(Layout.inDirectory(slot.viewing), changes);
+    erase(slot.directoryRow(), changes);
     erase(Layout.slotOfShow(slot), changes);
     eraseAll(Slot.rows(slot.number), changes);
   }

@@ -44,7 +44,6 @@ final class HeldEntries {
     Slot slot = slots.of(key);
     byte[] inSlot =
         slot != null
-                && slot.generation == Layout.generation(key)
                 && slot.chunkNumberOf(key) <= slot.highestChunk
             ? storage.get(slot.chunkRow(key))
             : null;
@@ -58,9 +57,9 @@ final class HeldEntries {
         .stream().map(show -> Layout.chunksOf(show, tombstone.viewer())).toList();
   }
 
-  /** Two seeks for each show. */
+  /** Three seeks for each show. */
   List<Digest> shows() {
-    return Stream.of(Layout.CHUNKS, Layout.DIRECTORY)
+    return Stream.of(Layout.CHUNKS, Layout.DIRECTORY, Layout.SHELVES)
         .flatMap(kind -> showsIn(kind).stream())
         .distinct()
         .sorted(Comparator.comparing(Digest::toBytes, Arrays::compareUnsigned))

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Disk formats 1 to 3: the keys and values of a trace store. Numbers are big-endian.
+ * Disk formats 1 to 4: the keys and values of a trace store. Numbers are big-endian.
  *
  * <pre>
  * key                                              value
@@ -28,6 +28,8 @@ import java.util.Arrays;
  * 'j' stream u64                                   the number up to which its expiry is carried out u64
  * 'x' position                                     the position that the same chunk had before
  * 'e' 0 | show 32 | viewer                         position                  (a tombstone)
+ * 'z' show 32 | name u32                           nothing; the control log has erased that generation
+ * 'Z'                                              the runs of the log that this disk has seen, each u32
  * 'q' prefix                                       nothing; see PurgeNotes
  *
  * Chunks in slots:
@@ -39,6 +41,10 @@ import java.util.Arrays;
  * 'y' 'e' 1 | show 32 | viewer                     nothing; a deleted viewer has slots left
  * 's' show 32 | generation u32 | slot u64          nothing
  * 'r' show 32 | stretch u32 | hash u64 | viewer | viewing u64    a bit for each window u32
+ *
+ * Those rows list a show's counted generation. Any other has a shelf, which one write can empty:
+ * 'N' 1 | show 32 | generation u32 | viewer | viewing u64        owner | 1
+ * 'R' show 32 | generation u32 | stretch u32 | ...               as 'r'
  *
  * Crowd maps, which earlier versions pass over:
  * 'a' 1 | show 32 | 0 | window u32                 setting u64 | version u64 | settled u8 | (length u16 | map) ...
@@ -59,11 +65,13 @@ import java.util.Arrays;
  * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'u',
  * 'o', 'd', 't' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first
  * erases a whole show or an expired chunk. Version 0.5.0 refuses format 3, to which any disk turns
- * with its next entry or purge. No chunk is moved for that.
+ * with its next entry or purge. No chunk is moved for that. Release 0.7 refuses format 4, to
+ * which a disk turns with its first shelf or its first named erasure.
  */
 public final class Layout {
   static final int FIRST_FORMAT = 1;
   static final int FORMAT = 3;
+  static final int SHELF_FORMAT = 4;
   static final byte[] FORMAT_KEY = {'v'};
   static final byte[] GROUP_KEY = {'g'};
   static final byte[] PURGED_KEY = {'p'};
@@ -86,9 +94,13 @@ public final class Layout {
   static final byte[] LOOSE_INDEX = {'w'};
   static final byte[] SLOTS = {'c'};
   static final byte[] DIRECTORY = {'n', 1};
+  static final byte[] SHELVES = {'N', 1};
+  static final byte[] ERASED = {'z'};
+  static final byte[] RUNS_KEY = {'Z'};
   static final byte[] PURGE_NOTES = {'q'};
   static final byte[] ABANDONED = {'y'};
   static final byte[] KEPT_MAPS = {'a', 1};
+  static final int SHOW_END = CHUNKS.length + Digest.BYTES;
   static final int VIEWING_BYTES = 8;
   static final int TAIL_BYTES = VIEWING_BYTES + Slot.CHUNK_ID_BYTES;
 
@@ -130,6 +142,30 @@ public final class Layout {
   /** The directory has the same order as the chunks' keys. Takes the beginning of such a key. */
   static byte[] inDirectory(byte[] prefix) {
     return ByteBuffer.wrap(prefix.clone()).put(DIRECTORY).array();
+  }
+
+  /** As {@link #inDirectory}, for a beginning that has the whole show. */
+  static byte[] onShelf(byte[] prefix, int generation) {
+    return ByteBuffer.allocate(prefix.length + Integer.BYTES)
+        .put(SHELVES)
+        .put(prefix, CHUNKS.length, Digest.BYTES)
+        .putInt(generation)
+        .put(prefix, SHOW_END, prefix.length - SHOW_END)
+        .array();
+  }
+
+  static byte[] erased(Digest show, int name) {
+    return join(join(ERASED, show.toBytes()), number(name));
+  }
+
+  /** The same for one chunk in all generations. Takes an entry's whole key. */
+  public static byte[] withoutGeneration(byte[] key) {
+    return startsWith(key, CHUNKS) ? Arrays.copyOf(key, tailOffset(key) + TAIL_BYTES) : key;
+  }
+
+  /** A key that is past this chunk in all generations, and before the next. */
+  static byte[] afterChunk(byte[] key) {
+    return inLastGeneration(withoutGeneration(key));
   }
 
   static byte[] slotsOf(Digest show) {
@@ -225,6 +261,10 @@ public final class Layout {
 
   static byte[] stretches(Digest show) {
     return join(new byte[] {'r'}, show.toBytes());
+  }
+
+  static byte[] stretchesOnShelf(Digest show, int generation) {
+    return join(join(new byte[] {'R'}, show.toBytes()), number(generation));
   }
 
   /**

@@ -1,5 +1,11 @@
 package com.lumendome.traces.disk;
 
+import com.lumendome.state.erasures.Generations;
+import com.lumendome.traces.wire.ClosedGeneration;
+import java.util.Set;
+import java.util.TreeSet;
+import java.nio.IntBuffer;
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
@@ -56,6 +62,7 @@ public final class Ledger {
   private long lineage;
   private boolean joined;
   private boolean unsynced;
+  private boolean onlyLogErases;
 
   /**
    * Opens a disk, or refuses one of another format.
@@ -87,10 +94,10 @@ public final class Ledger {
   public void reload() {
     byte[] stated = storage.get(Layout.FORMAT_KEY);
     format = stated == null ? Layout.FIRST_FORMAT : ByteBuffer.wrap(stated).getInt();
-    if (format < Layout.FIRST_FORMAT || format > Layout.FORMAT) {
+    if (format < Layout.FIRST_FORMAT || format > Layout.SHELF_FORMAT) {
       throw new BadInputException(
           "these traces are in disk format %d, and this version reads only formats 1 to %d"
-              .formatted(format, Layout.FORMAT));
+              .formatted(format, Layout.SHELF_FORMAT));
     }
     held.reload();
     heads.clear();
@@ -104,6 +111,12 @@ public final class Ledger {
     deletes = new Deletes();
     storage.forEach(
         Layout.TOMBSTONES, (key, value) -> deletes.learn((Tombstone) Layout.entry(key, value)));
+    storage.forEach(
+        Layout.ERASED,
+        (key, _) -> {
+          ByteBuffer row = ByteBuffer.wrap(key).position(Layout.ERASED.length);
+          deletes.learnErased(Digest.read(row), row.getInt());
+        });
     lastOwnTombstone = Math.min(lastOwnTombstone, head(ownStream));
     byte[] purged = storage.get(Layout.PURGED_KEY);
     purgedDeletes = purged == null ? 0 : ByteBuffer.wrap(purged).getInt();
@@ -132,23 +145,59 @@ public final class Ledger {
   }
 
   /**
-   * Takes an entry from a peer, if it is the next of its stream. A deleted chunk is not taken,
-   * since the head would then confirm a copy that is not here. The peer must send its tombstone
-   * instead.
+   * While this holds, no peer's word erases a show here. Stores of release 0.7 count on that word,
+   * and so do disks that the control log does not own.
    */
-  public void copy(Position position, Entry entry) {
-    deletes.namelessBanOf(entry).ifPresent(this::add);
-    if (position.number() != head(position.stream()) + 1 || deletes.eraserOf(entry) != null) {
+  public void letOnlyLogErase(boolean only) {
+    onlyLogErases = only;
+  }
+
+  /** What a peer's entry is worth here. A log's delete of a show may be one that a restore lost. */
+  public Entry fromPeer(Entry entry) {
+    return ShowDelete.in(entry)
+        .filter(it -> isLeftToLog(it) && it.generation() > deletes.generation(it.show()))
+        .<Entry>map(
+            it ->
+                new ClosedGeneration(
+                        it.show(), Generations.nameOf(deletes.generation(it.show())), it.generation())
+                    .note())
+        .orElse(entry);
+  }
+
+  private boolean isLeftToLog(ShowDelete delete) {
+    return onlyLogErases && delete.isFromALog();
+  }
+
+  /**
+   * The tombstone that a peer must send in place of this chunk, since the head would otherwise
+   * confirm a copy that is not here. A generation that the log has erased needs none: a peer learns
+   * that it is closed before it counts on this store, and then confirms nothing in it.
+   */
+  public @Nullable Tombstone objectionTo(Entry entry) {
+    Tombstone delete = deletes.eraserOf(entry);
+    return delete == null
+            || Deletes.isGroupNote(delete)
+            || ShowDelete.in(delete).filter(this::isLeftToLog).isPresent()
+        ? null
+        : delete;
+  }
+
+  /** Takes an entry from a peer, if it is the next of its stream and meets no objection. */
+  public void copy(Position position, Entry sent) {
+    deletes.namelessBanOf(sent).ifPresent(this::add);
+    if (position.number() != head(position.stream()) + 1 || objectionTo(sent) != null) {
       return;
     }
+    Entry entry = fromPeer(sent);
     if (entry instanceof Tombstone tombstone && !deletes.has(tombstone)) {
       // It may stand in for an erased chunk (see read), at a position that the third store has
       // already passed. In this store's own stream it reaches everyone.
       add(tombstone);
     } else if (entry instanceof Chunk chunk
+        && !Generations.isDrawn(chunk.generation())
         && chunk.generation() > deletes.generation(chunk.show())) {
       // The chunk is proof of a delete that has not arrived yet.
-      add(new ShowDelete(chunk.show(), chunk.generation()).tombstone());
+      add(fromPeer(new ShowDelete(chunk.show(), chunk.generation()).tombstone()));
     }
     Tombstone expiry = entry instanceof Chunk ? expiryOf(position) : null;
     write(position, Keyed.of(expiry == null ? entry : expiry));
@@ -288,17 +337,55 @@ public final class Ledger {
     };
   }
 
-  /** Those that the tombstone would erase. */
-  public ChunkCount chunksUnder(Tombstone tombstone) {
-    return new ChunkCount(
-        held,
-        ShowDelete.in(tombstone)
-            .map(
-                delete ->
-                    delete.generation() > deletes.generation(delete.show())
-                        ? List.of(Layout.chunksOf(delete.show()))
-                        : List.<byte[]>of())
-            .orElseGet(() -> held.prefixesUnder(tombstone)));
+  /** Those that a viewer's tombstone would erase. */
+  public ChunkCount chunksUnder(Tombstone viewer) {
+    return new ChunkCount(held, held.prefixesUnder(viewer));
+  }
+
+  public ChunkCount chunksOf(Digest show) {
+    return new ChunkCount(held, List.of(Layout.chunksOf(show)));
+  }
+
+  /** Those in which it may hold chunks of the show. */
+  public Set<Integer> generationsOf(Digest show) {
+    Set<Integer> all = new TreeSet<>(held.slots().directory().shelvesOf(show));
+    all.add(deletes.generation(show));
+    all.removeIf(generation -> deletes.eraserOf(show, generation) != null);
+    return all;
+  }
+
+  /** Changes whenever {@link #generationsOf} any show may have. */
+  public int generationsVersion() {
+    return held.slots().directory().changes() + deletes.count();
+  }
+
+  /** Erases a generation that is closed on this disk. No peer hears of that. */
+  public void eraseGeneration(Digest show, int name) {
+    upgrade();
+    List<Change> changes = new ArrayList<>();
+    changes.add(new Change(Layout.erased(show, name), new byte[0]));
+    turnToShelfFormat(changes);
+    keptMaps.erase(show, changes);
+    if (eraser.eraseShow(
+        show, deletes.generation(show), it -> Generations.nameOf(it) == name, changes)) {
+      changes.add(Change.setLong(Layout.LOOSE_DELETE_KEY, deletes.count() + 1L));
+    }
+    apply(changes);
+    deletes.learnErased(show, name);
+  }
+
+  /** The runs of the control log that this disk has seen, in the order of their first sight. */
+  public List<Integer> runs() {
+    IntBuffer runs = ByteBuffer.wrap(runBytes()).asIntBuffer();
+    return IntStream.range(0, runs.limit()).mapToObj(runs::get).toList();
+  }
+
+  public void recordRun(int run) {
+    apply(List.of(new Change(Layout.RUNS_KEY, Layout.join(runBytes(), Layout.number(run)))));
+  }
+
+  private byte[] runBytes() {
+    return Objects.requireNonNullElse(storage.get(Layout.RUNS_KEY), new byte[0]);
   }
 
   /** Those of which it holds chunks. */
@@ -386,13 +473,13 @@ public final class Ledger {
 
   /** Turns the disk to today's format, in one write. */
   void upgrade() {
-    if (format == Layout.FORMAT) {
+    if (format >= Layout.FORMAT) {
       return;
     }
     List<Change> changes = new ArrayList<>();
     int purged = deletes.count() - unpurgedDeletes();
     if (missedShowDeletes()) {
-      deletes.wholeShows().forEach(show -> eraser.eraseShow(show, changes));
+      deletes.wholeShows().forEach(show -> eraser.eraseShow(show, 0, _ -> true, changes));
     }
     if (unpurgedDeletes() > 0) {
       // Earlier versions did not note where they erased.
@@ -490,11 +577,22 @@ public final class Ledger {
         return key;
       }
     }
-    Slot slot = held.slots().ofOrNew(key, changes);
+    boolean shelved = Layout.generation(key) != deletes.generation(chunk.entry().show());
+    if (shelved) {
+      turnToShelfFormat(changes);
+    }
+    Slot slot = held.slots().ofOrNew(key, shelved, changes);
     slot.highestChunk = Math.max(slot.highestChunk, slot.chunkNumberOf(key));
     changes.add(new Change(slot.chunkRow(key), value));
     index.add(slot, key, position, Objects.requireNonNull(chunk.decoded()), changes);
     return slot.reference(key);
+  }
+
+  private void turnToShelfFormat(List<Change> changes) {
+    if (format != Layout.SHELF_FORMAT) {
+      changes.add(new Change(Layout.FORMAT_KEY, Layout.number(Layout.SHELF_FORMAT)));
+      format = Layout.SHELF_FORMAT;
+    }
   }
 
   /** Expired chunks stay until the next purge, and so do the maps that they are in. */
@@ -512,7 +610,8 @@ public final class Ledger {
     return whole == null
         ? !deletes.has(tombstone) && eraser.eraseViewer(tombstone, changes)
         : whole.generation() > deletes.generation(whole.show())
-            && eraser.eraseShow(whole.show(), changes);
+            && eraser.eraseShow(
+                whole.show(), deletes.generation(whole.show()), it -> it < whole.generation(), changes);
   }
 
   void apply(List<Change> changes) {

@@ -107,10 +107,12 @@ public final class Purge {
           new EmptySlots(
               (from, most, changes) -> eraser.emptyAbandoned(prefix, delete, from, most, changes)));
     }
-    for (Digest show : ledger.deletes().wholeShows()) {
-      ShowDelete delete = new ShowDelete(show, ledger.deletes().generation(show));
+    for (Digest show : ledger.deletes().erasedShows()) {
       steps.add(
-          new EmptySlots((from, most, changes) -> eraser.emptySlots(delete, from, most, changes)));
+          new EmptySlots(
+              (from, most, changes) ->
+                  eraser.emptySlots(
+                      show, it -> ledger.deletes().eraserOf(show, it), from, most, changes)));
     }
     if (!storage.hasRoom()) {
       // The streams' new rows take room, which the chunks must give up first.

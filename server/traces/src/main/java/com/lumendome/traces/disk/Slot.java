@@ -21,6 +21,9 @@ final class Slot {
   final long number;
   final int generation;
 
+  /** Whether its generation's shelf lists it. See {@link Layout}. */
+  final boolean shelved;
+
   /** What the {@link Layout#key}s of its chunks begin with: their show, viewer and viewing. */
   final byte[] viewing;
 
@@ -39,7 +42,8 @@ final class Slot {
 
   int lastWindows;
 
-  Slot(long number, int generation, byte[] secret, byte[] viewing) {
+  Slot(long number, int generation, boolean shelved, byte[] secret, byte[] viewing) {
+    this.shelved = shelved;
     this.number = number;
     this.generation = generation;
     this.secret = secret;
@@ -53,12 +57,22 @@ final class Slot {
     byte[] viewing = Layout.viewingOf(bytes);
     byte[] secret = new byte[SECRET_BYTES];
     in.position(viewing.length).get(secret);
-    return new Slot(in.getLong(), in.getInt(), secret, viewing);
+    return new Slot(in.getLong(), in.getInt(), in.hasRemaining(), secret, viewing);
   }
 
   byte[] encode() {
     ByteBuffer rest = ByteBuffer.allocate(SECRET_BYTES + 8 + 4);
-    return Layout.join(viewing, rest.put(secret).putLong(number).putInt(generation).array());
+    byte[] owner = Layout.join(viewing, rest.put(secret).putLong(number).putInt(generation).array());
+    return shelved ? Layout.join(owner, new byte[] {1}) : owner;
+  }
+
+  byte[] directoryRow() {
+    return shelved ? Layout.onShelf(viewing, generation) : Layout.inDirectory(viewing);
+  }
+
+  /** What the rows begin with that list its viewing for crowd maps. */
+  byte[] stretches() {
+    return shelved ? Layout.stretchesOnShelf(show(), generation) : Layout.stretches(show());
   }
 
   /** What all rows of the slot begin with. */

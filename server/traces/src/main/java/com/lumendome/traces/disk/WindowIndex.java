@@ -1,5 +1,6 @@
 package com.lumendome.traces.disk;
 
+import java.util.stream.Stream;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -66,9 +67,13 @@ public final class WindowIndex {
     int number = window.number();
     TreeSet<byte[]> viewings = new TreeSet<>(Arrays::compareUnsigned);
     viewings.addAll(firstViewings(looseRows(show, number), viewers, _ -> true));
-    viewings.addAll(
-        firstViewings(
-            stretchRows(show, number), viewers, bits -> (windowsIn(bits) & bit(number)) != 0));
+    List<byte[]> lists = new ArrayList<>(List.of(Layout.stretches(show)));
+    held.slots().directory().shelvesOf(show).forEach(it -> lists.add(Layout.stretchesOnShelf(show, it)));
+    for (byte[] stretches : lists) {
+      viewings.addAll(
+          firstViewings(
+              stretchRows(stretches, number), viewers, bits -> (windowsIn(bits) & bit(number)) != 0));
+    }
     List<Entry> sample = new ArrayList<>();
     Set<String> taken = new HashSet<>();
     int bytes = 0;
@@ -112,7 +117,7 @@ public final class WindowIndex {
   /** Whether the chunk was taken in when this disk wrote it. */
   boolean has(Entry.Chunk chunk) {
     byte[] key = Layout.key(chunk);
-    Slot slot = held.slots().of(Layout.viewingOf(key));
+    Slot slot = held.slots().of(key);
     return windowsOf(TraceChunk.decode(chunk.bytes())).stream()
         .anyMatch(
             window ->
@@ -195,12 +200,12 @@ public final class WindowIndex {
     return Layout.join(Layout.index(show), Layout.number(window));
   }
 
-  private static byte[] stretchRows(Digest show, int window) {
-    return Layout.join(Layout.stretches(show), Layout.number(window / WINDOWS_A_STRETCH));
+  private static byte[] stretchRows(byte[] stretches, int window) {
+    return Layout.join(stretches, Layout.number(window / WINDOWS_A_STRETCH));
   }
 
   private static byte[] stretchRow(Slot slot, int window) {
-    return Layout.join(stretchRows(slot.show(), window), slot.shuffledViewing);
+    return Layout.join(stretchRows(slot.stretches(), window), slot.shuffledViewing);
   }
 
   private static int bit(int window) {
@@ -244,34 +249,40 @@ public final class WindowIndex {
         Layout.join(
             Layout.chunksOf(window.show()),
             Arrays.copyOfRange(shuffledViewing, Long.BYTES, shuffledViewing.length));
-    Slot slot = held.slots().of(viewing);
+    int counted = deletes.get().generation(window.show());
+    List<Slot> slots =
+        Stream.concat(Stream.of(counted), held.slots().directory().shelvesOf(window.show()).stream())
+            .distinct()
+            .flatMap(generation -> Stream.ofNullable(held.slots().of(viewing, generation)))
+            .toList();
     long fromMs = (long) window.number() * WINDOW_MS - CONTEXT_MS;
     long untilMs = fromMs + WINDOW_MS + 2L * CONTEXT_MS;
-    List<byte[]> prefixes = new ArrayList<>();
+    Map<byte[], Integer> generationsByPrefix = new TreeMap<>(Arrays::compareUnsigned);
     for (long number = Math.max(0, fromMs) / WINDOW_MS; number * WINDOW_MS < untilMs; number++) {
-      prefixes.add(Layout.join(looseRows(window.show(), (int) number), shuffledViewing));
-      if (slot != null) {
-        prefixes.add(slot.windowRows((int) number));
+      generationsByPrefix.put(
+          Layout.join(looseRows(window.show(), (int) number), shuffledViewing), counted);
+      for (Slot slot : slots) {
+        generationsByPrefix.put(slot.windowRows((int) number), slot.generation);
       }
     }
-    TreeSet<byte[]> chunkIds = new TreeSet<>(Arrays::compareUnsigned);
-    for (byte[] prefix : prefixes) {
-      int[] seen = {0};
-      storage.scan(
-          prefix,
-          prefix,
-          (key, value) -> {
-            ByteBuffer span = ByteBuffer.wrap(value);
-            if (span.getInt() < untilMs && span.getInt() >= fromMs) {
-              chunkIds.add(Slot.chunkIdIn(key));
-            }
-            return ++seen[0] < MAX_CHUNKS_IN_WINDOW;
-          });
-    }
+    Map<byte[], Integer> generationsById = new TreeMap<>(Arrays::compareUnsigned);
+    generationsByPrefix.forEach(
+        (prefix, generation) -> {
+          int[] seen = {0};
+          storage.scan(
+              prefix,
+              prefix,
+              (key, value) -> {
+                ByteBuffer span = ByteBuffer.wrap(value);
+                if (span.getInt() < untilMs && span.getInt() >= fromMs) {
+                  generationsById.put(Slot.chunkIdIn(key), generation);
+                }
+                return ++seen[0] < MAX_CHUNKS_IN_WINDOW;
+              });
+        });
     List<Entry.Chunk> chunks = new ArrayList<>();
-    for (byte[] id : chunkIds) {
-      byte[] key =
-          Layout.inGeneration(Layout.join(viewing, id), deletes.get().generation(window.show()));
+    for (Map.Entry<byte[], Integer> id : generationsById.entrySet()) {
+      byte[] key = Layout.inGeneration(Layout.join(viewing, id.getKey()), id.getValue());
       byte[] value = Objects.requireNonNull(held.get(key), "a chunk and its index go together");
       // The note of an old stream may have arrived after its chunks.
       if (feedsMaps(Layout.viewer(key), Position.read(value))) {

@@ -165,7 +165,7 @@ public final class Backup {
         Entry.Chunk chunk = read.next();
         ended = chunk == null;
         if (chunk != null) {
-          (read.wasLeftOut() ? leftOut : inMaps).writeBytes(chunk.encode());
+          (read.wasLeftOut() ? leftOut : inMaps).writeBytes(chunk.inGeneration(0).encode());
           chunks++;
         }
       }

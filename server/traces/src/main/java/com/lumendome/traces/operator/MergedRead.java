@@ -1,5 +1,7 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.traces.disk.Layout;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -47,6 +49,9 @@ public final class MergedRead {
 
   private boolean leftOut;
 
+  /** A chunk that was uploaded again may be in two generations. */
+  private byte[] lastId = {};
+
   public MergedRead(List<List<String>> storeGroups, StorePages pages) {
     this(storeGroups, pages, Duration.ZERO);
   }
@@ -85,18 +90,27 @@ public final class MergedRead {
   public @Nullable Chunk next() {
     deletes();
     for (StoreCursor.Row row; (row = least()) != null; ) {
-      boolean hidden = deletes.hides(row.entry());
-      if (hidden) {
+      Chunk chunk = (Chunk) row.entry();
+      byte[] id = Layout.withoutGeneration(row.key());
+      if (deletes.hides(chunk)) {
         noteClashes(row);
       }
-      if (!hidden) {
+      if (!isDeleted(chunk) && !Arrays.equals(id, lastId)) {
+        lastId = id;
         leftOut = isMarked(row);
         skip(row);
-        return (Chunk) row.entry();
+        return chunk;
       }
       skip(row);
     }
     return null;
+  }
+
+  /** Each store has carried out the log's deletes of shows, so one that it lacks is a lost one. */
+  private boolean isDeleted(Chunk chunk) {
+    int counted = deletes.generation(chunk.show());
+    return deletes.refuses(chunk)
+        || (chunk.generation() < counted && counted < Erasures.FIRST_GENERATION);
   }
 
   /** Whether a store has marked the last chunk of {@link #next} as left out of crowd maps. */

@@ -1,5 +1,7 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.Generations;
+import java.util.OptionalInt;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -127,7 +129,19 @@ public final class Restore {
   }
 
   /** The eras are read last, so no chunk of an erased one can be sent in a later generation. */
-  private record Known(Deletes stores, ErasureSummary log) {}
+  private record Known(Deletes stores, Optional<Generations> generations, ErasureSummary log) {
+    int generation(Digest show) {
+      return generations
+          .map(all -> all.present(show))
+          .orElse(OptionalInt.empty())
+          .orElse(stores.generation(show));
+    }
+
+    /** Those whose delete is under way, or was cut short. */
+    Set<String> closingEras(Digest show) {
+      return generations.map(all -> all.of(show).closingEras()).orElse(Set.of());
+    }
+  }
 
   private final TraceClient client;
   private final StoreGroups groups;
@@ -150,7 +164,7 @@ public final class Restore {
     this.client = client;
     this.backup = backup;
     this.choices = choices;
-    groups = new StoreGroups(cluster.traceIds());
+    groups = new StoreGroups(cluster.openTraceIds());
     backedUp = backup.deletes();
     client.beginDeleting();
     known = learn();
@@ -188,7 +202,7 @@ public final class Restore {
     MergedRead read = client.readAll();
     Deletes stores = read.deletes();
     TraceClient.checkAnswered(read.gaps());
-    return new Known(stores, client.erasures().summary());
+    return new Known(stores, client.erasures().generationsPastGate(), client.erasures().summary());
   }
 
   /** From then on the stores themselves refuse a deleted viewer's chunks. */
@@ -366,7 +380,7 @@ public final class Restore {
             chunk ->
                 Ban.covering(chunk.viewer(), chunk.show()).stream()
                     .noneMatch(backedUp.bans()::contains))
-        .map(chunk -> chunk.inGeneration(now.stores.generation(chunk.show())))
+        .map(chunk -> chunk.inGeneration(now.generation(chunk.show())))
         .toList();
   }
 

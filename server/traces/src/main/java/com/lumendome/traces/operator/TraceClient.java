@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import java.security.SecureRandom;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.Json;
@@ -91,7 +92,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
   }
 
   private MergedRead readAll(List<List<String>> some, String options) throws IOException {
-    String index = "log=" + erasures.index();
+    String index = TraceServer.query(erasures.position());
     String query = options + "&" + index;
     // The backup of a sealed group must be its last word.
     StorePages pages =
@@ -213,22 +214,19 @@ public final class TraceClient implements StorePages, AutoCloseable {
    */
   public long deleteShow(String id) throws IOException {
     Digest show = DeleteRequest.showId(id);
-    int generation = beginDeleting().of(show.toString()).generation();
+    beginDeleting();
     List<Long> byGroup = new ArrayList<>();
-    // Stores are ahead of a log that has lost a delete.
     for (List<String> group : groups) {
       List<ShowTraces> held = describe(group, show);
-      generation =
-          Math.max(generation, held.stream().mapToInt(ShowTraces::generation).max().orElse(0));
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
     long chunks = countOnce(byGroup, () -> List.of(Layout.chunksOf(show)), Ledger.MOST_COUNTED);
-    long index = erasures.commit(EraseShow.after(show.toString(), generation));
+    new ShowErasure(erasures, ShowErasure.Stores.reachedBy(client, groups), new SecureRandom()).decide(show, 0);
     Set<String> erased = erasures.summary().of(show.toString()).erased();
     confirm(
         new DeleteList().addErased(show.toString(), erased),
         "GET",
-        TraceServer.ERASED_PATH + "?log=" + index,
+        TraceServer.ERASED_PATH + "?" + TraceServer.query(erasures.position()),
         new byte[0]);
     return chunks;
   }

@@ -1,5 +1,16 @@
 package com.lumendome.traces.server;
 
+import com.lumendome.control.Format;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
+import com.lumendome.state.erasures.ErasureLog;
+import com.lumendome.state.erasures.Generations;
+import com.lumendome.state.map.MapState;
+import com.lumendome.config.ClusterFile;
+import com.lumendome.traces.operator.ShowErasure;
+import com.lumendome.transport.client.OperatorClient;
+import java.io.IOException;
+import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.control.ControlLog;
@@ -64,11 +75,14 @@ final class TraceRoutes {
   /** Less than a command waits for a store, and more than a follower needs to find a new source. */
   private static final long FOLLOW_US = 5_000_000;
 
+  private static final Duration STORE_SILENCE = Duration.ofSeconds(7);
+
   private static final Duration LOOK = Duration.ofMillis(10);
 
   private final Node node;
   private final TraceStore store;
   private final ControlLog log;
+  private final NodeErasureLog erasures;
   private final MapCallers callers;
   private final Supplier<Optional<String>> problem;
 
@@ -81,6 +95,7 @@ final class TraceRoutes {
     this.node = node;
     this.store = store;
     this.log = log;
+    this.erasures = new NodeErasureLog(log);
     this.callers = callers;
     this.problem = problem;
   }
@@ -99,6 +114,7 @@ final class TraceRoutes {
         .post(TraceServer.DELETE_PATH, Access.OPERATOR, this::delete)
         .post(TraceServer.COUNT_PATH, Access.OPERATOR, this::count)
         .get(TraceServer.SHOW_LIST_PATH, Access.OPERATOR, this::listShows)
+        .get(TraceServer.GENERATIONS_PATH + "{show}", Access.NODE_OR_OPERATOR, this::generations)
         .get(show, Access.OPERATOR, this::describeShow)
         .delete(show + "/before/{generation}", Access.OPERATOR, this::deleteShow)
         .post(TraceServer.RESTORE_PATH, Access.OPERATOR, this::restore)
@@ -172,23 +188,43 @@ final class TraceRoutes {
   private Response describeShow(Request request) throws InterruptedException, ExecutionException {
     Digest show = DeleteRequest.showId(request.path("show"));
     checkIntact();
-    int generation = fromDisk(() -> store.deletes().generation(show));
     return Response.json(
-        new ShowTraces(generation, chunksUnder(new ShowDelete(show, generation + 1).tombstone())));
+        new ShowTraces(fromDisk(() -> deleteCount(show)), total(() -> store.chunksOf(show))));
+  }
+
+  /** On the store's thread. */
+  private int deleteCount(Digest show) {
+    return Math.max(store.deletes().generation(show), Erasures.in(log).generations().of(show).begun());
+  }
+
+  private Response generations(Request request) throws InterruptedException, ExecutionException {
+    Digest show = DeleteRequest.showId(request.path("show"));
+    awaitErased(request);
+    checkIntact();
+    return Response.json(fromDisk(() -> store.generationsOf(show)));
   }
 
   private Response delete(Request request) throws InterruptedException, ExecutionException {
     Tombstone viewer = request.json(DeleteRequest.class).tombstone();
-    long chunks = chunksUnder(viewer);
+    long chunks = total(() -> store.chunksUnder(viewer));
     ban(List.of(viewer));
     return deleted(chunks);
   }
 
   private Response deleteShow(Request request) throws InterruptedException, ExecutionException {
     Digest show = DeleteRequest.showId(request.path("show"));
-    ShowDelete delete = new ShowDelete(show, request.pathInt("generation"));
-    long chunks = chunksUnder(delete.tombstone());
-    awaitErased(commit(EraseShow.before(show.toString(), delete.generation())));
+    int count = new ShowDelete(show, request.pathInt("generation")).generation();
+    ErasuresClient.awaitRead(log);
+    long chunks = 0;
+    if (count > Erasures.in(log).deleteCount(show)) {
+      chunks = total(() -> store.chunksOf(show));
+      ClusterFile cluster = node.cluster().under(MapState.in(log).latest(), node.clusterFile());
+      try (OperatorClient client = OperatorClient.asNode(cluster, node.id(), STORE_SILENCE)) {
+        ShowErasure.Stores stores = ShowErasure.Stores.reachedBy(client, cluster.traceIds());
+        decide(() -> new ShowErasure(erasures, stores, new SecureRandom()).decide(show, count));
+      }
+    }
+    awaitErased(erasures.position());
     return deleted(chunks);
   }
 
@@ -200,16 +236,16 @@ final class TraceRoutes {
 
   /** Returns once the log has these deletes, and this store has synced them. */
   private void ban(List<Tombstone> viewers) throws InterruptedException, ExecutionException {
-    long index = ErasuresClient.awaitRead(log);
+    ErasuresClient.awaitRead(log);
     List<Ban> news =
         viewers.stream()
             .map(it -> Ban.of(it.viewer(), it.show()))
             .filter(ban -> !Erasures.in(log).has(ban))
             .toList();
     for (BanViewers batch : BanViewers.inBatches(news, false)) {
-      index = commit(batch);
+      decide(() -> erasures.commit(batch));
     }
-    awaitErased(index);
+    awaitErased(erasures.position());
     for (Tombstone viewer : viewers) {
       // One at a time, since each costs a seek for every show.
       node.loop()
@@ -222,37 +258,52 @@ final class TraceRoutes {
     }
   }
 
-  private long commit(ErasureChange change) throws InterruptedException, ExecutionException {
-    ErasuresClient.awaitRead(log);
+  private interface Decision {
+    void make() throws IOException;
+  }
+
+  private void decide(Decision decision) throws InterruptedException, ExecutionException {
     ErasureSummary now = Erasures.in(log).summary();
     if (now.awaitsImport() || !now.owns(fromDisk(store::lineage))) {
       throw new HttpError(
           503, problem.get().orElse(Causes.describe(FormatGate.closedTo("a delete"))));
     }
     try {
-      return change.proposeTo(log).get().orThrow().index();
-    } catch (LogUnavailableException e) {
+      decision.make();
+    } catch (LogUnavailableException | IOException e) {
       throw new HttpError(503, Causes.describe(e));
     }
   }
 
   private long awaitErased(Request request) throws InterruptedException, ExecutionException {
-    String index = request.query("log").orElse("0");
-    if (!index.matches("[0-9]{1,18}")) {
+    EntryName entry = new EntryName(numberIn(request, "epoch"), numberIn(request, "log"));
+    if (entry.index() < 0) {
       throw new BadInputException("'log' is an index of the control log");
     }
-    return awaitErased(Long.parseLong(index));
+    if (entry.index() > 0 && entry.epoch() == Ancestry.NO_EPOCH) {
+      // While this store is cut off, a restored log may have used the index again.
+      ErasuresClient.awaitRead(log);
+    }
+    awaitErased(entry);
+    return entry.index();
   }
 
-  private long awaitErased(long index) throws InterruptedException, ExecutionException {
+  private static long numberIn(Request request, String name) {
+    try {
+      return Long.parseLong(request.query(name).orElse("0"));
+    } catch (NumberFormatException e) {
+      throw new BadInputException("'" + name + "' is a whole number", e);
+    }
+  }
+
+  private void awaitErased(EntryName entry) throws InterruptedException, ExecutionException {
     long untilUs = MachineLoop.nowUs() + FOLLOW_US;
-    while (fromDisk(store::erasedThrough) < index) {
+    while (!fromDisk(() -> store.hasErasedThrough(entry))) {
       if (MachineLoop.nowUs() >= untilUs) {
         throw new HttpError(503, problem.get().orElse("it lags behind the control log"));
       }
       Thread.sleep(LOOK);
     }
-    return index;
   }
 
   /** A read changes nothing, so the store stays up to say which file is damaged. */
@@ -273,7 +324,7 @@ final class TraceRoutes {
   private Response count(Request request) throws InterruptedException, ExecutionException {
     Tombstone tombstone = request.json(DeleteRequest.class).tombstone();
     checkIntact();
-    return Response.json(chunksUnder(tombstone));
+    return Response.json(total(() -> store.chunksUnder(tombstone)));
   }
 
   /** A disk that may be old or empty would answer "none" for chunks that it has confirmed. */
@@ -283,8 +334,8 @@ final class TraceRoutes {
     }
   }
 
-  private long chunksUnder(Tombstone tombstone) throws InterruptedException, ExecutionException {
-    ChunkCount count = fromDisk(() -> store.chunksUnder(tombstone));
+  private long total(Supplier<ChunkCount> begin) throws InterruptedException, ExecutionException {
+    ChunkCount count = fromDisk(begin);
     OptionalLong total = OptionalLong.empty();
     while (total.isEmpty()) {
       total = fromDisk(count::step);
@@ -310,7 +361,7 @@ final class TraceRoutes {
         viewers.size()
             + awaitSaved(
                 chunks.size(),
-                (done, nowUs) -> chunks.forEach(chunk -> store.save(chunk, done, nowUs))));
+                (done, nowUs) -> chunks.forEach(chunk -> store.save(asSaved(chunk), done, nowUs))));
   }
 
   private Response restoreLeftOut(Request request) throws InterruptedException, ExecutionException {
@@ -323,7 +374,15 @@ final class TraceRoutes {
       chunks.add(chunk);
     }
     return Response.json(
-        awaitSaved(chunks.size(), (done, nowUs) -> store.saveLeftOut(chunks, done, nowUs)));
+        awaitSaved(chunks.size(), (done, nowUs) -> store.saveLeftOut(chunks.stream().map(this::asSaved).toList(), done, nowUs)));
+  }
+
+  /** On the store's thread. A caller may give the generation that {@link #describeShow} told it. */
+  private Entry.Chunk asSaved(Entry.Chunk chunk) {
+    Digest show = chunk.show();
+    return chunk.generation() == deleteCount(show)
+        ? chunk.inGeneration(store.generation(show))
+        : chunk;
   }
 
   private static List<Entry> entriesIn(Request request) {

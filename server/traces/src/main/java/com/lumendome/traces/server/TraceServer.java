@@ -1,5 +1,6 @@
 package com.lumendome.traces.server;
 
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlLog;
@@ -43,7 +44,10 @@ public final class TraceServer implements PeerMachine {
   public static final String SHOWS_PATH = "/v1/traces/shows/";
   public static final String LINEAGE_PATH = "/v1/traces/origin";
 
-  /** Answers once the store has synced every delete up to the index in the query's {@code log}. */
+  /** Below it, a show's id gives the generations that its delete must close. Nodes may ask. */
+  public static final String GENERATIONS_PATH = "/v1/traces/generations/";
+
+  /** Answers once the store has synced every delete up to the entry in its {@link #query}. */
   public static final String ERASED_PATH = "/v1/traces/erased";
 
   /** Gives the store's {@link ClockReading}, by which sites date their records. */
@@ -115,6 +119,11 @@ public final class TraceServer implements PeerMachine {
     this.disk = new StoreDiskWatch(node.parts(), node.dataFolder());
     this.commits = node.metrics().timer("lumen.traces.commit");
     this.health = store.health(MachineLoop.nowUs());
+  }
+
+  /** Makes a store carry out the log's deletes up to this entry before it answers. */
+  public static String query(EntryName entry) {
+    return "log=" + entry.index() + "&epoch=" + entry.epoch();
   }
 
   /** Opens the disk and the port. Closing the node stops the store. */

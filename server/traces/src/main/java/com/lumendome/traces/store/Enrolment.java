@@ -93,7 +93,7 @@ final class Enrolment {
 
   /** Call after each sync. Without a witness, only the log can show that no delete is missing. */
   void compareWith(ErasureFollower erasures) {
-    hasDeletes = !erasures.isStranger() && (hasDeletes || erasures.index() > 0);
+    hasDeletes = !erasures.isStranger() && (hasDeletes || erasures.hasFollowed());
   }
 
   boolean hasDeletes() {

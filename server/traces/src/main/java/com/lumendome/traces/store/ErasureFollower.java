@@ -1,5 +1,10 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.Format;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
+import com.lumendome.state.erasures.Generations;
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.control.ControlLog;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -24,9 +29,12 @@ final class ErasureFollower {
   /** A few milliseconds of the store's thread. */
   static final int BANS_A_TICK = 512;
 
+  private static final EntryName NOWHERE = new EntryName(Ancestry.NO_EPOCH, 0);
+
   private final ControlLog log;
   private final Ledger ledger;
   private final Storage storage;
+  private final GenerationFollower generations;
 
   /** A snapshot replaces it, perhaps with the bans in another order. */
   private @Nullable Erasures followed;
@@ -34,42 +42,99 @@ final class ErasureFollower {
   private int bansWritten;
   private int unwritten;
   private boolean stranger;
-  private long writtenIndex;
-  private long syncedIndex;
+  private boolean followsGenerations;
+  private EntryName written = NOWHERE;
+  private EntryName synced = NOWHERE;
 
   ErasureFollower(ControlLog log, Ledger ledger, Storage storage) {
     this.log = log;
     this.ledger = ledger;
     this.storage = storage;
+    this.generations = new GenerationFollower(log, ledger, storage);
   }
 
   /** Call before each sync. */
   void write() {
-    // In this order, so that the part has all that the index stands for.
-    long index = log.index();
+    // In this order, so that the part has all that the position stands for.
+    EntryName position = log.lastEntry();
     Erasures erasures = Erasures.in(log);
-    if (!log.caughtUp() || ledger.lineage() == 0 || index == writtenIndex) {
+    if (!log.caughtUp() || ledger.lineage() == 0) {
       return;
     }
-    ErasureSummary summary = erasures.summary();
-    boolean owned = summary.owns(ledger.lineage());
-    stranger = !owned && summary.inForce();
-    unwritten = owned ? writeShows(summary) + writeBans(erasures) : 0;
-    if (!stranger && unwritten == 0) {
-      writtenIndex = index;
+    if (!position.equals(written)) {
+      ErasureSummary summary = erasures.summary();
+      boolean owned = summary.owns(ledger.lineage());
+      stranger = !owned && summary.inForce();
+      followsGenerations = onlyLogErases();
+      unwritten = owned ? writeShows(erasures, summary) + writeBans(erasures) : 0;
+      unwritten += followsGenerations ? generations.write(erasures) : 0;
+      if (!stranger && unwritten == 0) {
+        written = position;
+      }
+    }
+    if (followsGenerations) {
+      generations.eraseStrays();
     }
   }
 
   /** Call after each sync. */
   void synced() {
-    syncedIndex = writtenIndex;
+    synced = written;
   }
 
-  /**
-   * The disk has every delete up to this index of the log. It is 0 until it has been up to date.
-   */
-  long index() {
-    return syncedIndex;
+  /** Whether the disk has been up to date with the log since the start. */
+  boolean hasFollowed() {
+    return synced.index() > 0;
+  }
+
+  /** Whether the disk has every delete up to this entry, which may be of another branch. */
+  boolean hasFollowedTo(EntryName entry) {
+    Ancestry ancestry = log.ancestry();
+    return entry.index() == 0 || (entry.index() <= synced.index()
+        && ancestry.sharedUpTo(synced) == synced.index()
+        && ancestry.sharedUpTo(entry) == entry.index()
+        && !hasStrays());
+  }
+
+  /** Whether the disk may hold chunks that a delete covers without naming them. */
+  boolean hasStrays() {
+    return followsGenerations && generations.hasStrays();
+  }
+
+  /** See {@link Ledger#letOnlyLogErase}. */
+  boolean onlyLogErases() {
+    return log.has(Format.OF_0_8) && Erasures.in(log).summary().owns(ledger.lineage());
+  }
+
+  /** Until then it cannot tell whose word may erase. */
+  boolean knowsCluster() {
+    return !log.clusterId().isEmpty();
+  }
+
+  /** The one in which this store saves the show now. */
+  int generation(Digest show) {
+    Deletes disk = ledger.deletes();
+    return disk.firstOpenFrom(show, logged().present(show).orElse(disk.generation(show)));
+  }
+
+  LogMark mark() {
+    Generations now = logged();
+    return new LogMark(now.run(), now.erasures());
+  }
+
+  /** False if the peer follows a rebuilt log that this store has not heard, or a lost one. */
+  boolean knowsRunOf(LogMark peer) {
+    return logged().knowsRun(peer.run());
+  }
+
+  /** Whether the peer may know of an erasure that this store does not. */
+  boolean isBehind(LogMark peer) {
+    LogMark own = mark();
+    return peer.run() == own.run() ? peer.erasures() > own.erasures() : !knowsRunOf(peer) && peer.erasures() > 0;
+  }
+
+  private Generations logged() {
+    return Erasures.in(log).generations();
   }
 
   /** Deletes that the store knows of, and has yet to write. */
@@ -82,13 +147,13 @@ final class ErasureFollower {
     return stranger;
   }
 
-  /** Whether the disk holds a delete of a show that the log may have lost in a restore. */
+  /** Whether the disk holds a delete that the log may have lost, and that peers would carry out. */
   boolean mayBeAhead() {
     Deletes disk = ledger.deletes();
-    return disk.wholeShows().stream()
+    return !onlyLogErases() && disk.wholeShows().stream()
         .filter(show -> disk.generation(show) >= Erasures.FIRST_GENERATION)
         .anyMatch(
-            show -> !log.caughtUp() || disk.generation(show) > Erasures.in(log).generation(show));
+            show -> !log.caughtUp() || disk.generation(show) > Erasures.in(log).countedGeneration(show));
   }
 
   /** The lineage for a group that begins empty, once the cluster's id is known. */
@@ -117,19 +182,21 @@ final class ErasureFollower {
   /** A failed write may have taken tombstones with it. */
   void startOver() {
     followed = null;
-    writtenIndex = 0;
-    syncedIndex = 0;
+    written = NOWHERE;
+    synced = NOWHERE;
   }
 
-  private int writeShows(ErasureSummary summary) {
+  private int writeShows(Erasures erasures, ErasureSummary summary) {
     List<Tombstone> due = new ArrayList<>();
     summary
         .shows()
+        .keySet()
         .forEach(
-            (id, eras) -> {
+            id -> {
               Digest show = Digest.parse(id);
-              if (eras.generation() > ledger.deletes().generation(show)) {
-                due.add(new ShowDelete(show, eras.generation()).tombstone());
+              int counted = erasures.countedGeneration(show);
+              if (counted > ledger.deletes().generation(show)) {
+                due.add(new ShowDelete(show, counted).tombstone());
               }
             });
     return add(due) ? 0 : due.size();

@@ -24,17 +24,19 @@ final class PendingWrites {
   private static final long GIVE_UP_US = 3_000_000;
 
   record Waiter(
-      Entry entry, Position position, long commit, long sinceUs, Consumer<UploadResult> done) {}
+      Entry.Chunk entry, Position position, long commit, long sinceUs, Consumer<UploadResult> done) {}
 
   private record Recipient(String site, UploadResult result) {}
 
   private final Ledger ledger;
+  private final ErasureFollower erasures;
   private final Peers peers;
   private final Map<Recipient, List<Digest>> outcomes = new LinkedHashMap<>();
   private final Map<UploadResult, Long> answered = new EnumMap<>(UploadResult.class);
   private List<Waiter> waiters = new ArrayList<>();
 
-  PendingWrites(Ledger ledger, Peers peers) {
+  PendingWrites(Ledger ledger, ErasureFollower erasures, Peers peers) {
+    this.erasures = erasures;
     this.ledger = ledger;
     this.peers = peers;
   }
@@ -89,14 +91,14 @@ final class PendingWrites {
 
   /**
    * If a chunk was deleted or has expired meanwhile, what the peer has confirmed may be its
-   * tombstone.
+   * tombstone. If its generation was closed, an erasure may be on its way.
    */
   private UploadResult resultOfConfirmed(Waiter waiter) {
-    Entry entry = waiter.entry();
+    Entry.Chunk entry = waiter.entry();
     if (ledger.deletes().refuses(entry)) {
       return UploadResult.REFUSED;
     }
-    return ledger.deletes().eraserOf(entry) != null || ledger.isDoomed(entry, waiter.position())
+    return entry.generation() != erasures.generation(entry.show()) || ledger.deletes().eraserOf(entry) != null || ledger.isDoomed(entry, waiter.position())
         ? UploadResult.RETRY
         : UploadResult.SAVED;
   }

@@ -73,7 +73,8 @@ final class Readiness {
         && !isReplaced()
         && !isFromLostHistory()
         && enrolment.hasDeletes()
-        && erasures.unwritten() == 0;
+        && erasures.unwritten() == 0
+        && !erasures.hasStrays();
   }
 
   /**
@@ -148,6 +149,6 @@ final class Readiness {
   /** A store that is cut off from both peers could keep a deleted trace in its maps for ever. */
   boolean knowsRecentDeletes(long nowUs) {
     return isCurrent()
-        && Stream.of(left, right).anyMatch(peer -> peer.linked(nowUs) && peer.sharedItsDeletes());
+        && Stream.of(left, right).anyMatch(peer -> peer.linked(nowUs) && peer.sharedItsDeletes() && !erasures.isBehind(peer.logMark()));
   }
 }

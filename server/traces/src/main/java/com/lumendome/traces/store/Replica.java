@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.StoreGroups;
@@ -53,6 +54,7 @@ final class Replica {
   private final long groupHash;
   private final long ownDisk;
   private final long ownAddress;
+  private final ErasureFollower erasures;
   private final Ledger ledger;
   private final Peers peers;
   private final Map<Long, Cursor> cursors = new HashMap<>();
@@ -68,7 +70,8 @@ final class Replica {
   /** What it had at some moment when it let no other disk vote under this store's id. */
   private @Nullable Map<Long, Long> takeOverTarget;
 
-  Replica(String name, StoreConfig config, Enrolment enrolment, Ledger ledger, Peers peers) {
+  Replica(String name, StoreConfig config, Enrolment enrolment, ErasureFollower erasures, Ledger ledger, Peers peers) {
+    this.erasures = erasures;
     this.name = name;
     this.config = config;
     this.ownStream = config.incarnation();
@@ -77,7 +80,7 @@ final class Replica {
     this.ownAddress = config.addressHash(config.name());
     this.ledger = ledger;
     this.peers = peers;
-    Vote none = new Vote(groupHash, false, 0, 0, new Standing(0, 0, 0, ClockReading.NONE, 0));
+    Vote none = new Vote(groupHash, false, 0, 0, new Standing(0, 0, 0, ClockReading.NONE, 0, LogMark.START));
     last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of(), none);
   }
 
@@ -116,9 +119,10 @@ final class Replica {
   void receive(Forward forward) {
     Set<Entry> missed = new LinkedHashSet<>();
     long number = forward.firstNumber();
+    ledger.letOnlyLogErase(erasures.onlyLogErases());
     for (Entry entry : forward.entries()) {
       ledger.copy(new Position(forward.stream(), number++), entry);
-      Entry tombstone = ledger.deletes().eraserOf(entry);
+      Entry tombstone = ledger.objectionTo(entry);
       if (tombstone != null) {
         missed.add(tombstone);
       }
@@ -130,7 +134,8 @@ final class Replica {
 
   /** The streams are sent again from the peer's heads, now with tombstones for those chunks. */
   void receive(Declined declined, BooleanSupplier makeRoom) {
-    List<Entry> news = declined.tombstones().stream().filter(it -> !ledger.holds(it)).toList();
+    ledger.letOnlyLogErase(erasures.onlyLogErases());
+    List<Entry> news = declined.tombstones().stream().map(ledger::fromPeer).filter(it -> !ledger.holds(it)).toList();
     if (news.isEmpty() || makeRoom.getAsBoolean()) {
       news.forEach(ledger::add);
       cursors.clear();
@@ -207,12 +212,21 @@ final class Replica {
    * this store then has it, or had it from that peer.
    */
   boolean votes() {
-    return last.vote().counts() && knowEachOther() && sharedItsDeletes();
+    return counts() && sharedItsDeletes();
+  }
+
+  /** A store that has missed a rebuild saves in a generation that a lost delete may name. */
+  private boolean counts() {
+    return last.vote().counts() && knowEachOther() && erasures.knowsRunOf(logMark());
+  }
+
+  LogMark logMark() {
+    return last.vote().standing().log();
   }
 
   /** Whether it would store and confirm a new upload. */
   boolean takesCopies(long nowUs) {
-    return linked(nowUs) && last.hasRoom() && last.vote().counts() && knowEachOther();
+    return linked(nowUs) && last.hasRoom() && counts();
   }
 
   /** Whether the peer has said, since this store's start, that this disk belongs to its group. */
@@ -312,7 +326,8 @@ final class Replica {
                       ownDisk,
                       ledger.deletes().claimOn(name).disk(),
                       clock,
-                      config.addressHash(name))));
+                      config.addressHash(name),
+ erasures.mark())));
       peers.send(name, TraceCodec.encode(status));
     }
   }

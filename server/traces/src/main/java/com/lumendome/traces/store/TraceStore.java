@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.Format;
 import com.lumendome.machine.PeerMachine;
@@ -121,13 +122,13 @@ public final class TraceStore implements PeerMachine {
     this.peers = peers;
     this.ledger = new Ledger(storage, config.incarnation(), config.mapViewerPrefix());
     this.enrolment = new Enrolment(config, ledger, witness);
-    this.left = new Replica(others.getFirst(), config, enrolment, ledger, peers);
-    this.right = new Replica(others.getLast(), config, enrolment, ledger, peers);
-    this.maps = new MapServer(ledger, peers, mapBuilder);
     this.erasures = new ErasureFollower(log, ledger, storage);
+    this.left = new Replica(others.getFirst(), config, enrolment, erasures, ledger, peers);
+    this.right = new Replica(others.getLast(), config, enrolment, erasures, ledger, peers);
+    this.maps = new MapServer(ledger, peers, mapBuilder);
     this.readiness = new Readiness(enrolment, erasures, left, right);
     this.lineage = new GroupLineage(config, ledger, left, right);
-    this.pending = new PendingWrites(ledger, peers);
+    this.pending = new PendingWrites(ledger, erasures, peers);
     this.purge = new Purge(ledger, storage);
     this.banSweep = new BanSweep(ledger, storage);
     this.ages = new ChunkAges(config.name(), ledger, storage);
@@ -286,9 +287,20 @@ public final class TraceStore implements PeerMachine {
     return sealed;
   }
 
-  /** Its disk has every delete of the control log up to this index. */
-  public long erasedThrough() {
-    return erasures.index();
+  /** Whether its disk has every delete of the control log up to this entry. */
+  public boolean hasErasedThrough(EntryName entry) {
+    return erasures.hasFollowedTo(entry);
+  }
+
+  /** The one in which it saves the show now. */
+  public int generation(Digest show) {
+    return erasures.generation(show);
+  }
+
+  /** Those that a delete of the show must close and erase. */
+  public Set<Integer> generationsOf(Digest show) {
+    return Stream.concat(ledger.generationsOf(show).stream(), Stream.of(generation(show)))
+        .collect(Collectors.toSet());
   }
 
   /** Tells it the name behind a ban of the log, which spares it a search of its disk. */
@@ -369,6 +381,10 @@ public final class TraceStore implements PeerMachine {
     return ledger.chunksUnder(tombstone);
   }
 
+  public ChunkCount chunksOf(Digest show) {
+    return ledger.chunksOf(show);
+  }
+
   public StoreHealth health(long nowUs) {
     List<String> silent = readiness.silentPeers(nowUs);
     return new StoreHealth(
@@ -376,7 +392,7 @@ public final class TraceStore implements PeerMachine {
         hasRoom,
         enrolment.stands(),
         readiness.obstacle(hasRoom, sealed, nowUs),
-        ledger.unpurgedDeletes() + erasures.unwritten() + (banSweep.isDone() ? 0 : 1),
+        ledger.unpurgedDeletes() + erasures.unwritten() + (banSweep.isDone() && !mayLackErasure() ? 0 : 1),
         2 - silent.size(),
         ledger.entries(),
         Math.max(left.behind(), right.behind()),
@@ -393,10 +409,10 @@ public final class TraceStore implements PeerMachine {
   }
 
   private void take(String site, Digest id, Entry.Chunk chunk, long nowUs) {
-    if (!isInGeneration(chunk) && enrolment.stands()) {
+    if (!isInGeneration(chunk) && enrolment.stands() && (left.takesCopies(nowUs) || right.takesCopies(nowUs))) {
       Digest show = chunk.show();
       peers.send(
-          site, TraceCodec.encode(new ShowGeneration(show, ledger.deletes().generation(show))));
+          site, TraceCodec.encode(new ShowGeneration(show, generation(show))));
     }
     save(chunk, result -> pending.tell(site, id, result), nowUs);
   }
@@ -415,7 +431,7 @@ public final class TraceStore implements PeerMachine {
         pending.settle(left, right, nowUs);
       }
       case Forward forward when peer != null -> {
-        if (takesStreams) {
+        if (takesStreams && erasures.knowsCluster()) {
           peer.receive(forward);
         }
       }
@@ -433,6 +449,10 @@ public final class TraceStore implements PeerMachine {
           peers.send(from, TraceCodec.encode(new MembershipReply(query.number())));
       default -> badMessages++;
     }
+  }
+
+  private boolean mayLackErasure() {
+    return erasures.hasStrays() || erasures.isBehind(left.logMark()) || erasures.isBehind(right.logMark());
   }
 
   private boolean keepsApart() {
@@ -468,7 +488,7 @@ public final class TraceStore implements PeerMachine {
   }
 
   private boolean isInGeneration(Entry.Chunk chunk) {
-    return chunk.generation() == ledger.deletes().generation(chunk.show());
+    return chunk.generation() == generation(chunk.show());
   }
 
   public Deletes deletes() {

@@ -20,7 +20,7 @@ import java.util.List;
  * </pre>
  *
  * <p>A chunk of a generation above 0 has the top bit of the viewer's length set, and minus its
- * generation, i32, before the viewer. That is no UTF-8, so earlier versions reject the message.
+ * generation, i32, before the viewer.
  */
 public sealed interface Entry {
   Digest show();
@@ -30,7 +30,7 @@ public sealed interface Entry {
   /**
    * An encoded {@link com.lumendome.media.TraceChunk}, and whose it is.
    *
-   * @param generation how often all of its show's traces had been deleted when it was uploaded
+   * @param generation see {@link com.lumendome.state.erasures.Generations}
    */
   record Chunk(Digest show, String viewer, byte[] bytes, int generation) implements Entry {
     private static final int HAS_GENERATION = 0x8000;

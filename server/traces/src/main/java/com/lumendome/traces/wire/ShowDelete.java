@@ -11,8 +11,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Deletes everybody's chunks of a show, in all generations before this one. Later uploads join this
- * generation, so nobody is banned, and a store that missed the delete cannot bring a chunk back.
+ * How releases up to 0.7 deleted everybody's chunks of a show: in all counted generations before
+ * this one. See {@link com.lumendome.state.erasures.Generations}.
  *
  * <p>A store keeps it as a tombstone in a show that cannot exist.
  */
@@ -23,16 +23,21 @@ public record ShowDelete(Digest show, int generation) {
   private static final Pattern FORM = Pattern.compile("([0-9a-f]{64}) ([1-9][0-9]{0,6})");
 
   public ShowDelete {
-    if (checkGeneration(generation) == 0) {
-      throw new BadInputException("no generation comes before 0");
+    if (generation < 1 || generation > Erasures.MAX_GENERATION) {
+      throw new BadInputException("a generation is 1 to " + Erasures.MAX_GENERATION);
     }
   }
 
   static int checkGeneration(int generation) {
-    if (generation < 0 || generation > Erasures.MAX_GENERATION) {
-      throw new BadInputException("a generation is 0 to " + Erasures.MAX_GENERATION);
+    if (generation < 0) {
+      throw new BadInputException("no generation comes before 0");
     }
     return generation;
+  }
+
+  /** Whether a control log decided it. Stores of release 0.6.1 and earlier decided their own. */
+  public boolean isFromALog() {
+    return generation >= Erasures.FIRST_GENERATION;
   }
 
   public static Optional<ShowDelete> in(Entry entry) {

@@ -1,5 +1,6 @@
 package com.lumendome.traces.wire;
 
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.UploadResult;
@@ -50,7 +51,7 @@ import java.util.stream.LongStream;
  * window: show 32 | number u32        sent, echo: incarnation u64 | commit u64
  * vote: group u64 | -1 i64 if it counts, else -2 | last tombstone u64 | -3 i64 | deletes u64 | -4 i64 | standing
  * standing: lineage, disk, your disk, wall ms, boot, uptime ms, keep ms and your address,
- *           each an i64 followed by -5 i64
+ *           each an i64 followed by -5 i64 | run i64 | erasures i64, unless both are 0
  * </pre>
  */
 public final class TraceCodec {
@@ -221,6 +222,9 @@ public final class TraceCodec {
             standing.clock().keepMs(),
             standing.yourAddress())
         .forEach(field -> pairs.add(Map.entry(field, STANDING)));
+    if (!standing.log().equals(LogMark.START)) {
+      pairs.add(Map.entry((long) standing.log().run(), (long) standing.log().erasures()));
+    }
     return pairs;
   }
 
@@ -248,7 +252,8 @@ public final class TraceCodec {
         field(in),
         field(in),
         new ClockReading(field(in), field(in), field(in), field(in)),
-        field(in));
+        field(in),
+        in.hasRemaining() ? new LogMark((int) in.getLong(), (int) in.getLong()) : LogMark.START);
   }
 
   /** The first of a pair. The second only sets it apart from a stream. */

@@ -19,7 +19,7 @@ public sealed interface TraceMessage {
   record Outcome(UploadResult result, List<Digest> uploads) implements TraceMessage {}
 
   /**
-   * Store to site: upload this show's chunks in this generation; see {@link ShowDelete}. Since the
+   * Store to site: upload this show's chunks in this generation. Since the
    * site names it, a copy of an upload that was held up on its way cannot undo a delete.
    */
   record ShowGeneration(Digest show, int generation) implements TraceMessage {}
@@ -71,7 +71,17 @@ public sealed interface TraceMessage {
    * @param yourDisk the one that the sender lets vote under the receiver's id, or 0 for any
    * @param yourAddress a hash of the receiver's in the sender's cluster file, or 0 if it has none
    */
-  record Standing(long lineage, long disk, long yourDisk, ClockReading clock, long yourAddress) {}
+  record Standing(
+      long lineage, long disk, long yourDisk, ClockReading clock, long yourAddress, LogMark log) {}
+
+  /**
+   * How far a store's copy of the control log is; see {@link
+   * com.lumendome.state.erasures.Generations}.
+   */
+  record LogMark(int run, int erasures) {
+    /** Also that of a store of release 0.7, which sends none. */
+    public static final LogMark START = new LogMark(0, 0);
+  }
 
   /** A moment in the life of one store: its start, and the commits since. */
   record Stamp(long incarnation, long commit) {

@@ -1,5 +1,7 @@
 package com.lumendome.traces.disk;
 
+import com.lumendome.state.erasures.Erasures;
+import com.lumendome.traces.wire.ClosedGeneration;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -90,12 +92,20 @@ class LedgerTest {
   }
 
   @Test
-  void aShowsDeleteThatIsRepeatedCountsNoLaterChunk() {
-    Tombstone first = new ShowDelete(SHOW, 1).tombstone();
-    ledger.add(first);
-    ledger.add(Chunks.of("ann", 0).inGeneration(1));
-    assertThat(ledger.chunksUnder(first).total()).isZero();
-    assertThat(ledger.chunksUnder(new ShowDelete(SHOW, 2).tombstone()).total()).isOne();
+  void aChunkThatIsInTwoGenerationsIsReadAndCountedOnceAndOutlastsTheFirst() {
+    int later = Erasures.MAX_GENERATION + 1;
+    List.of(0, 1).forEach(number -> ledger.add(Chunks.of("ann", number)));
+    List.of(1, 2).forEach(number -> ledger.add(Chunks.of("ann", number).inGeneration(later)));
+    assertThat(ledger.chunksOf(SHOW).total()).isEqualTo(3);
+    assertThat(ledger.page(null, 1 << 20, false)).hasSize(3);
+
+    ledger.add(new ClosedGeneration(SHOW, 0, later).note());
+    ledger.eraseGeneration(SHOW, 0);
+
+    assertThat(Chunks.ids(ledger.page(null, 1 << 20, false)))
+        .containsExactly(
+            Chunks.id(Chunks.of("ann", 1).inGeneration(later)),
+            Chunks.id(Chunks.of("ann", 2).inGeneration(later)));
   }
 
   @Test

@@ -61,10 +61,10 @@ class RocksStorageTest {
   @Test
   void aLaterFormatIsRefusedByName() {
     try (RocksStorage storage = new RocksStorage(temp, 0)) {
-      storage.write(List.of(new Storage.Change(Layout.FORMAT_KEY, new byte[] {0, 0, 0, 4})));
+      storage.write(List.of(new Storage.Change(Layout.FORMAT_KEY, new byte[] {0, 0, 0, 5})));
       assertThatThrownBy(() -> new Ledger(storage, 1, ""))
           .isInstanceOf(BadInputException.class)
-          .hasMessageContaining("format 4");
+          .hasMessageContaining("format 5");
     }
   }
 

@@ -1,5 +1,8 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
+import com.lumendome.state.erasures.ShowGenerations;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -51,7 +54,8 @@ class RandomRestoresTest {
         }
         case 1 -> backups.add(new Made(erasIn(log).held(), Set.copyOf(stored)));
         case 2 -> {
-          new EraseShow(ID, erasIn(log).generation() + 1, "era" + step)
+          new CloseGenerations(ID, Set.of(), "era" + step, 0).proposeTo(log).join().orThrow();
+          Erasures.in(log).generations().erasureOf(SHOW)
               .proposeTo(log)
               .join()
               .orThrow();

@@ -144,7 +144,7 @@ class DiskIdentityTest {
     group.run(5);
     assertThat(group.held("a"))
         .isEqualTo(group.held("b"))
-        .containsExactly(Chunks.id(ANN.inGeneration(FIRST_GENERATION)));
+        .containsExactly(Chunks.id(group.present(ANN)));
     assertThat(group.health("c").obstacle()).contains("rebuilt", "empty folder");
     assertThat(group.result(BOB)).isEqualTo(SAVED);
 

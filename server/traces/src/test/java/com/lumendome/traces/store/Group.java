@@ -1,5 +1,15 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.ControlLog;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
+import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.Generations;
+import com.lumendome.state.erasures.ShowGenerations;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.Format;
@@ -67,6 +77,12 @@ final class Group {
   /** Whether nodes that start from now on find the log as release 0.6.1 left it. */
   boolean beforeGate;
 
+  /** Each node's copy of the log, for when it starts. */
+  private Function<String, ControlLog> logs = this::newCopy;
+
+  /** Runs after every 5 ms. */
+  private Runnable eachStep = () -> {};
+
   TraceRelay relay;
   BiPredicate<String, byte[]> lose = (_, _) -> false;
   double lossShare;
@@ -108,6 +124,7 @@ final class Group {
     }
 
     void follow() {
+      log.setReachable(true);
       while (changes < committed.size()) {
         committed.get(changes++).accept(log);
       }
@@ -125,6 +142,15 @@ final class Group {
     regroup(groups);
   }
 
+  /** Its nodes follow these copies of the log, which {@code eachStep} moves on. */
+  Group(List<String> stores, long seed, Function<String, ControlLog> logs, Runnable eachStep) {
+    this.random = new Random(seed);
+    this.mapViewerPrefix = "";
+    this.logs = logs;
+    this.eachStep = eachStep;
+    regroup(List.of(stores));
+  }
+
   /** Restarts every node with a new list of groups. */
   void regroup(List<List<String>> groups) {
     groups.forEach(group -> group.forEach(store -> restart(store, groups)));
@@ -134,7 +160,7 @@ final class Group {
 
   void restartSite(List<List<String>> groups) {
     relay = new TraceRelay(groups, peersOf("site"));
-    relay.follow(newCopy("site"));
+    relay.follow(logs.apply("site"));
   }
 
   private MemoryLog newCopy(String node) {
@@ -147,9 +173,26 @@ final class Group {
     committed.add(change);
   }
 
+  private void commitChange(ErasureChange change) {
+    commit(log -> change.proposeTo(log).join().orThrow());
+  }
+
+  private Erasures erasures() {
+    LogCopy whole = new LogCopy();
+    whole.follow();
+    return Erasures.in(whole.log);
+  }
+
+  /** The chunk as it is saved now. */
+  Entry.Chunk present(Entry.Chunk chunk) {
+    return chunk.inGeneration(erasures().generation(chunk.show()));
+  }
+
   /** A restore takes the log back to its start. Every node must restart after that. */
   void loseLog() {
+    long epoch = random.nextLong();
     committed.clear();
+    commit(log -> log.rebuild(epoch));
   }
 
   void crash(String store) {
@@ -176,7 +219,7 @@ final class Group {
     ProgressWitness witness = witnesses.computeIfAbsent(place, _ -> new MemoryWitness());
     TraceStore started =
         new TraceStore(
-            config, newCopy(store), disks.get(store), witness, peersOf(store), Runnable::run);
+            config, logs.apply(store), disks.get(store), witness, peersOf(store), Runnable::run);
     started.useGroups(groups, groups);
     stores.put(store, started);
     showClock(store);
@@ -257,30 +300,70 @@ final class Group {
       List<List<String>> groups,
       Entry.Tombstone tombstone,
       CompletableFuture<UploadResult> result) {
-    ErasureChange change =
-        ShowDelete.in(tombstone)
-            .<ErasureChange>map(
-                it ->
-                    new EraseShow(it.show().toString(), it.generation(), "era" + committed.size()))
-            .orElseGet(
-                () -> new BanViewers(List.of(BanNote.banIn(tombstone).orElseThrow().key()), false));
-    commit(log -> change.proposeTo(log).join().orThrow());
-    long index = 1L + committed.size();
-    long untilUs = nowUs + 3_000_000;
-    Set<String> told = new HashSet<>();
-    unconfirmed.add(
-        () -> {
-          stores.forEach(
-              (name, store) -> {
-                if (!paused.contains(name) && store.erasedThrough() >= index && told.add(name)) {
-                  store.nameBanned(tombstone);
-                }
-              });
-          return groups.stream()
-                  .allMatch(group -> group.stream().filter(told::contains).count() >= 2)
-              ? result.complete(UploadResult.SAVED)
-              : nowUs >= untilUs && result.complete(UploadResult.RETRY);
-        });
+    Deletion deletion = new Deletion(groups, nowUs + 3_000_000, result);
+    ShowDelete.in(tombstone).ifPresentOrElse(deletion::ofShow, () -> deletion.ofViewer(tombstone));
+  }
+
+  /** It does not block, as the command would, so that faults can come in its midst. */
+  private final class Deletion {
+    private final List<List<String>> groups;
+    private final long untilUs;
+    private final CompletableFuture<UploadResult> result;
+
+    Deletion(List<List<String>> groups, long untilUs, CompletableFuture<UploadResult> result) {
+      this.groups = groups;
+      this.untilUs = untilUs;
+      this.result = result;
+    }
+
+    void ofViewer(Entry.Tombstone viewer) {
+      commitChange(new BanViewers(List.of(BanNote.banIn(viewer).orElseThrow().key()), false));
+      onceSynced(store -> store.nameBanned(viewer), this::succeed);
+    }
+
+    /** As the stores' route, which does nothing if the show has reached that count. */
+    void ofShow(ShowDelete asked) {
+      if (erasures().deleteCount(asked.show()) >= asked.generation()) {
+        onceSynced(_ -> {}, this::succeed);
+        return;
+      }
+      String show = asked.show().toString();
+      Set<Integer> held =
+          stores.values().stream()
+              .flatMap(store -> store.generationsOf(asked.show()).stream())
+              .collect(Collectors.toSet());
+      commitChange(new CloseGenerations(show, held, "era" + random.nextLong(), asked.generation()));
+      EraseGenerations erasure = erasures().generations().erasureOf(asked.show());
+      onceSynced(
+          _ -> {},
+          () -> {
+            commitChange(erasure);
+            onceSynced(_ -> {}, this::succeed);
+          });
+    }
+
+    private void succeed() {
+      result.complete(UploadResult.SAVED);
+    }
+
+    private void onceSynced(Consumer<TraceStore> tell, Runnable next) {
+      EntryName last = new EntryName(Ancestry.NO_EPOCH, 1L + committed.size());
+      Set<String> told = new HashSet<>();
+      unconfirmed.add(
+          () -> {
+            stores.forEach(
+                (name, store) -> {
+                  if (!paused.contains(name) && store.hasErasedThrough(last) && told.add(name)) {
+                    tell.accept(store);
+                  }
+                });
+            if (groups.stream().allMatch(group -> group.stream().filter(told::contains).count() >= 2)) {
+              next.run();
+              return true;
+            }
+            return nowUs >= untilUs && result.complete(UploadResult.RETRY);
+          });
+    }
   }
 
   UploadResult await(CompletableFuture<UploadResult> result) {
@@ -304,15 +387,20 @@ final class Group {
 
   /** Reads as the command does, and returns its gaps. */
   List<String> export(List<List<String>> file, Set<Digest> chunks) {
+    return export(file, new EntryName(Ancestry.NO_EPOCH, 0), chunk -> chunks.add(Chunks.id(chunk)));
+  }
+
+  List<String> export(List<List<String>> file, EntryName position, Consumer<Entry.Chunk> reader) {
     MergedRead read =
         new MergedRead(
             file,
             (store, afterKey) ->
                 Optional.ofNullable(stores.get(store))
+                    .filter(running -> running.hasErasedThrough(position))
                     .flatMap(running -> running.read(afterKey, 1 << 20, true))
                     .orElseThrow(() -> new IOException(store + " does not answer")));
-    for (Entry chunk; (chunk = read.next()) != null; ) {
-      chunks.add(Chunks.id(chunk));
+    for (Entry.Chunk chunk; (chunk = read.next()) != null; ) {
+      reader.accept(chunk);
     }
     return read.gaps();
   }
@@ -359,9 +447,12 @@ final class Group {
             if (!cutFromLog.contains(node)
                 && cut.stream().filter(it -> it.endsWith(">" + node)).count() < 2) {
               copy.follow();
+            } else {
+              copy.log.setReachable(false);
             }
           });
-      unconfirmed.removeIf(BooleanSupplier::getAsBoolean);
+      List.copyOf(unconfirmed).stream().filter(BooleanSupplier::getAsBoolean).forEach(unconfirmed::remove);
+      eachStep.run();
     }
   }
 

@@ -33,7 +33,7 @@ class RebuiltClusterTest {
   private static final List<String> XYZ = List.of("x", "y", "z");
   private static final Entry.Chunk ANN = Chunks.of("ann", 0);
   private static final Entry.Chunk BOB = Chunks.of("bob", 0);
-  private static final Entry.Chunk LATER = Chunks.of("cat", 0).inGeneration(FIRST_GENERATION);
+  private static final Entry.Chunk LATER = Chunks.of("cat", 0);
   private static final Tombstone OLD_DELETE = new ShowDelete(Chunks.SHOW, 7).tombstone();
 
   /** That of disks of release 0.6.1. Those of 0.4.0 have 0. */
@@ -52,14 +52,14 @@ class RebuiltClusterTest {
     group.disks.put("c", new MemoryStorage());
     group.regroup(Group.TWO);
     group.run(10);
-    save("a", ANN);
+    save("a", group.present(ANN));
 
     group.restartWith("c", skipped);
     group.run(15);
 
-    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(ANN));
-    assertThat(group.health("c").obstacle()).contains("empty folder");
-    save("a", BOB);
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(group.present(ANN)));
+    assertThat(ABC).allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(ANN)))));
+    save("c", group.present(BOB));
   }
 
   /** They hold a delete that this cluster's log knows nothing of. */
@@ -90,8 +90,8 @@ class RebuiltClusterTest {
     assertThat(group.await(group.saveAt("d", Chunks.of("cat", 0)))).isEqualTo(RETRY);
     assertThat(group.export(Group.TWO, new HashSet<>())).as("its gaps").isNotEmpty();
     rebuild(List.of(DEF), Group.TWO);
-    save("d", LATER);
-    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(LATER));
+    save("d", group.present(LATER));
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(group.present(LATER)));
   }
 
   @Test
@@ -121,6 +121,7 @@ class RebuiltClusterTest {
   @ValueSource(longs = {OLD_LINEAGE, 0})
   void oldDisksSaveAsTheyAreAndFollowTheLogOnceItHasTakenThemOver(long lineage) {
     group.beforeGate = true;
+    group.restartSite(Group.TWO);
     startOnOldDisks(
         ABC, lineage, OLD_DELETE, ANN.inGeneration(7), new Tombstone(Chunks.SHOW, "bob"));
     rebuild(List.of(DEF), Group.TWO);
@@ -135,7 +136,7 @@ class RebuiltClusterTest {
     group.commit(log -> FormatGate.pass(log).join().orThrow());
     group.commit(log -> takeOver.proposeTo(log).join().orThrow());
     group.run(1);
-    save("d", Chunks.of("ann", 2).inGeneration(7));
+    save("d", group.present(Chunks.of("ann", 2)));
     assertThat(exported(Group.TWO)).hasSize(3);
     save("a", new ShowDelete(Chunks.SHOW, 8).tombstone());
     assertThat(exported(Group.TWO)).isEmpty();
@@ -150,11 +151,11 @@ class RebuiltClusterTest {
     rebuild(Group.ONE, Group.ONE);
     save("a", new ShowDelete(Chunks.SHOW, 1).tombstone());
     save("a", new Tombstone(Tombstone.EVERY_SHOW, "ann"));
-    save("a", LATER);
+    save("a", group.present(LATER));
     group.regroup(Group.TWO);
     group.run(5);
     assertThat(group.held("d")).containsExactly(Chunks.id(other));
-    assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(LATER));
+    assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(group.present(LATER)));
   }
 
   @Test
@@ -163,10 +164,10 @@ class RebuiltClusterTest {
     List<MemoryStorage> old = ABC.stream().map(group.disks::get).toList();
     rebuild(Group.TWO, Group.TWO);
     assertThat(group.await(group.saveAt("d", BOB))).isEqualTo(RETRY);
-    save("d", LATER);
+    save("d", group.present(LATER));
     ABC.forEach(store -> group.restartWith(store, old.get(ABC.indexOf(store))));
     group.run(15);
-    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(LATER));
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(group.present(LATER)));
   }
 
   /** It has no claims, and the same stream as its peers'. */

@@ -1,5 +1,13 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.Format;
+import com.lumendome.media.Digest;
+import com.lumendome.traces.disk.Ledger;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
@@ -36,7 +44,7 @@ class ShowDeleteTest {
     for (String store : Group.ONE.getFirst()) {
       assertThat(group.held(store))
           .containsExactlyInAnyOrder(
-              Chunks.id(other), Chunks.id(LATER.inGeneration(FIRST_GENERATION)));
+              Chunks.id(other), Chunks.id(group.present(LATER)));
       assertThat(group.health(store).unpurgedDeletes()).isZero();
     }
   }
@@ -51,13 +59,15 @@ class ShowDeleteTest {
     group.cutFromLog.add("c");
     group.cut.clear();
     assertThat(group.await(unaware)).isEqualTo(RETRY);
-    assertThat(group.await(group.saveAt("c", LATER.inGeneration(FIRST_GENERATION))))
+    assertThat(group.await(group.saveAt("c", group.present(LATER))))
         .isEqualTo(SAVED);
+    assertThat(group.health("c").unpurgedDeletes()).as("until it hears the log").isPositive();
+    group.cutFromLog.clear();
     group.run(1);
     assertThat(Group.ONE.getFirst())
         .allMatch(
             store ->
-                group.held(store).equals(List.of(Chunks.id(LATER.inGeneration(FIRST_GENERATION)))));
+                group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
   }
 
   @Test
@@ -77,6 +87,69 @@ class ShowDeleteTest {
     assertThat(group.mapAfter(10)).isNull();
     IntStream.range(0, 5).forEach(i -> group.result(Chunks.of("v" + i, 0)));
     assertThat(group.mapAfter(30)).isNotNull();
+  }
+
+  @Test
+  void aStoreThatHasYetToHearOfItGivesNoCrowdMap() {
+    IntStream.range(0, 5).forEach(i -> group.result(Chunks.of("v" + i, 0)));
+    group.cutFromLog.add("c");
+    assertThat(group.await(group.saveAt("a", DELETE))).isEqualTo(SAVED);
+    group.cut.addAll(List.of("site>a", "site>b"));
+    assertThat(group.mapAfter(10)).isNull();
+  }
+
+  @Test
+  void crowdMapsAreMadeOfAllGenerationsThatAreKept() {
+    IntStream.range(0, 3).forEach(i -> group.result(Chunks.of("v" + i, 0)));
+    group.commit(log -> log.rebuild(1));
+    group.run(1);
+    IntStream.range(2, 5).forEach(i -> group.result(Chunks.of("v" + i, 0)));
+    assertThat(group.mapAfter(3)).isNotNull();
+  }
+
+  @Test
+  void oneThatTwoStoresCannotHearErasesNothing() {
+    group.result(OLD);
+    group.cutFromLog.addAll(List.of("a", "b", "site"));
+    group.cut.addAll(List.of("a>c", "b>c", "c>a"));
+    assertThat(group.await(group.saveAt("c", DELETE))).isEqualTo(RETRY);
+    assertThat(group.result(LATER)).isEqualTo(SAVED);
+    group.cutFromLog.clear();
+    group.cut.clear();
+    group.run(5);
+    assertThat(Group.ONE.getFirst())
+        .allMatch(store -> group.held(store).equals(Chunks.ids(List.of(OLD, LATER))));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OF_0_7", "OF_0_8"})
+  void aDiskWithOneThatTheLogHasLostErasesNothingAtItsPeers(Format ofTheDelete) {
+    group.result(OLD);
+    group.run(1);
+    Map<String, MemoryStorage> monday = new HashMap<>(group.disks);
+    monday.replaceAll((_, disk) -> disk.backup());
+    if (ofTheDelete == Format.OF_0_8) {
+      assertThat(group.await(group.saveAt("a", DELETE))).isEqualTo(SAVED);
+      group.run(1);
+    }
+    MemoryStorage tuesday = group.disks.get("c").backup();
+    if (ofTheDelete == Format.OF_0_7) {
+      Ledger ledger = new Ledger(tuesday, 77, "");
+      List.of(DELETE, Chunks.of("tue", 0).inGeneration(FIRST_GENERATION)).forEach(ledger::add);
+      ledger.sync();
+    }
+    group.loseLog();
+    group.disks.putAll(monday);
+    group.regroup(Group.ONE);
+    assertThat(group.result(LATER)).isEqualTo(SAVED);
+
+    group.restartWith("c", tuesday);
+    group.run(10);
+
+    Set<Digest> exported = new HashSet<>();
+    assertThat(group.export(List.of(List.of("c", "a", "b")), exported)).isEmpty();
+    assertThat(exported).contains(Chunks.id(OLD), Chunks.id(group.present(LATER)));
+    assertThat(group.health("c").obstacle()).isNull();
   }
 
   @Test
@@ -101,7 +174,7 @@ class ShowDeleteTest {
     assertThat(all)
         .allMatch(
             store ->
-                group.held(store).equals(List.of(Chunks.id(LATER.inGeneration(FIRST_GENERATION)))));
+                group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
   }
 
   @Test

@@ -1,5 +1,7 @@
 package com.lumendome.edge.server.tick;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
@@ -141,7 +143,7 @@ class IntakeTest {
   }
 
   private void deleteShow() {
-    EraseShow.before(SHOW.toString(), 1).proposeTo(log).join().orThrow();
+    new CloseGenerations(SHOW.toString(), Set.of(), "next", 0).proposeTo(log).join().orThrow();
   }
 
   private List<Integer> savedAfterDelete() {
