@@ -1,7 +1,7 @@
 package com.lumendome.storefront;
 
-import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.config.ClusterFile;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
@@ -75,7 +75,8 @@ final class HeatMaps {
                 .gather(
                     Gatherers.mapConcurrent(
                         WINDOWS_AT_ONCE,
-                        (MapWindow it) -> fetch(client, groups.forWindow(it), failed, it, position)))
+                        (MapWindow it) ->
+                            fetch(client, groups.forWindow(it), failed, it, position)))
                 .flatMap(List::stream)
                 .filter(second -> second.atS >= fromS && second.atS < untilS)
                 // Viewers of a twin that was sold alone give the seconds that the show lacks.
@@ -88,8 +89,18 @@ final class HeatMaps {
 
   /** A store that has failed is not waited for again. */
   private static List<Second> fetch(
-      OperatorClient client, List<String> group, Set<String> failed, MapWindow window, EntryName position) {
-    String path = TraceServer.MAPS_PATH + window.show() + "/" + window.number() + "?" + TraceServer.query(position);
+      OperatorClient client,
+      List<String> group,
+      Set<String> failed,
+      MapWindow window,
+      EntryName position) {
+    String path =
+        TraceServer.MAPS_PATH
+            + window.show()
+            + "/"
+            + window.number()
+            + "?"
+            + TraceServer.query(position);
     String why = "";
     for (String store : group) {
       try {

@@ -1,12 +1,12 @@
 package com.lumendome.traces;
 
-import com.lumendome.state.erasures.Generations;
-import com.lumendome.traces.wire.ClosedGeneration;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.traces.wire.BanNote;
+import com.lumendome.traces.wire.ClosedGeneration;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -67,7 +67,10 @@ public final class Deletes {
       if (isGroupNote(tombstone)) {
         ClosedGeneration.in(tombstone)
             .ifPresent(
-                it -> closed.computeIfAbsent(it.show(), _ -> new HashMap<>()).putIfAbsent(it.name(), it));
+                it ->
+                    closed
+                        .computeIfAbsent(it.show(), _ -> new HashMap<>())
+                        .putIfAbsent(it.name(), it));
         LeftOutOfMaps.in(tombstone)
             .ifPresent(it -> leftOut.computeIfAbsent(it.stream(), _ -> new ArrayList<>()).add(it));
         LeftOutRun.in(tombstone)

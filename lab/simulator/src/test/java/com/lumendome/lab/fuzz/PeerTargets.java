@@ -162,7 +162,12 @@ final class PeerTargets {
                 true,
                 Map.of(1L, 0L),
                 new TraceMessage.Vote(
-                    5, true, 0, 7L, new TraceMessage.Standing(0, 2, 0, ClockReading.NONE, 0, new TraceMessage.LogMark(77, 2)))),
+                    5,
+                    true,
+                    0,
+                    7L,
+                    new TraceMessage.Standing(
+                        0, 2, 0, ClockReading.NONE, 0, new TraceMessage.LogMark(77, 2)))),
             new TraceMessage.MapQuery(window, 0, 0L),
             new TraceMessage.MapReply(
                 window, 1, 0L, Collections.nCopies(MapWindow.SEGMENTS, new byte[1])),

@@ -537,7 +537,8 @@ class TraceStoresIT {
     save(chunk("ann", 0)).join();
     String path = TraceServer.SHOWS_PATH + SHOW + "/before/9000000";
     List.of("traces2", "traces3").forEach(rig::kill);
-    assertThatThrownBy(() -> call("traces1", "DELETE", path)).hasMessageContaining("nothing was deleted");
+    assertThatThrownBy(() -> call("traces1", "DELETE", path))
+        .hasMessageContaining("nothing was deleted");
     rig.kill("traces1");
     rig.start(rig.stores());
     assertThat(save(chunk("bob", 0)).join()).isEqualTo(UploadResult.SAVED);

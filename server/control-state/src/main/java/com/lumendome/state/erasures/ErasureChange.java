@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;
 import com.lumendome.host.Json;
-import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -57,7 +56,8 @@ public sealed interface ErasureChange {
    * @param era the name of the one that begins
    * @param count the delete's number, if its caller has chosen one to make repeats harmless; or 0
    */
-  record CloseGenerations(String show, Set<Integer> held, String era, int count) implements ErasureChange {
+  record CloseGenerations(String show, Set<Integer> held, String era, int count)
+      implements ErasureChange {
     public CloseGenerations {
       Json.requirePresent(show, held, era);
     }

@@ -1,7 +1,5 @@
 package com.lumendome.state.erasures;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
-import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
@@ -15,6 +13,8 @@ import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;

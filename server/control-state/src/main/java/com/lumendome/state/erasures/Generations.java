@@ -16,9 +16,9 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Every chunk is saved in a <em>generation</em> of its show, and a delete names the generations that
- * it erases. A generation is a random number, so two branches of a restored log never open the same
- * one, and a delete of one branch cannot take what the other has saved since they parted.
+ * Every chunk is saved in a <em>generation</em> of its show, and a delete names the generations
+ * that it erases. A generation is a random number, so two branches of a restored log never open the
+ * same one, and a delete of one branch cannot take what the other has saved since they parted.
  *
  * <p>Releases up to 0.7 counted generations instead, up to {@link Erasures#MAX_GENERATION}.
  *
@@ -99,7 +99,8 @@ public record Generations(List<Integer> runs, Map<String, ShowGenerations> shows
   /** The second step of the show's delete, which erases all that is closed here. */
   public EraseGenerations erasureOf(Digest show) {
     ShowGenerations its = of(show);
-    return new EraseGenerations(show.toString(), its.closed(), its.closingEras(), run(), its.begun());
+    return new EraseGenerations(
+        show.toString(), its.closed(), its.closingEras(), run(), its.begun());
   }
 
   Generations inNewRun(String seed) {
@@ -123,7 +124,14 @@ public record Generations(List<Integer> runs, Map<String, ShowGenerations> shows
     return with(
         show,
         new ShowGenerations(
-            counted, Math.clamp(begun, Erasures.FIRST_GENERATION, Erasures.MAX_GENERATION), change.next(), run(), closed, its.erased(), eras.held(), its.erasedIn()),
+            counted,
+            Math.clamp(begun, Erasures.FIRST_GENERATION, Erasures.MAX_GENERATION),
+            change.next(),
+            run(),
+            closed,
+            its.erased(),
+            eras.held(),
+            its.erasedIn()),
         erasures);
   }
 
@@ -142,7 +150,14 @@ public record Generations(List<Integer> runs, Map<String, ShowGenerations> shows
     return with(
         show,
         new ShowGenerations(
-            its.counted(), its.begun(), its.opened(), its.openedIn(), its.closed(), erased, closing, run()),
+            its.counted(),
+            its.begun(),
+            its.opened(),
+            its.openedIn(),
+            its.closed(),
+            erased,
+            closing,
+            run()),
         erasures + 1);
   }
 

@@ -1,7 +1,5 @@
 package com.lumendome.state.erasures;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
-import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.DenialHolder.Ask;
@@ -17,6 +15,8 @@ import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.state.MemoryLog;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
@@ -93,13 +93,21 @@ class ErasuresTest {
 
   @Test
   void aShowsDeleteErasesTheErasThatItHasClosed() {
-    commit(log, new RestoreEras(ID, Set.of("theirs")), new CloseGenerations(ID, Set.of(), "second", 0));
+    commit(
+        log,
+        new RestoreEras(ID, Set.of("theirs")),
+        new CloseGenerations(ID, Set.of(), "second", 0));
     assertThat(Erasures.in(log).summary().of(ID).erased()).isEmpty();
     EraseGenerations erasure = secondStep(log);
-    commit(log, new CloseGenerations(ID, Set.of(), "third", 0), erasure, new RestoreEras(ID, Set.of("ours")));
+    commit(
+        log,
+        new CloseGenerations(ID, Set.of(), "third", 0),
+        erasure,
+        new RestoreEras(ID, Set.of("ours")));
     assertThat(Erasures.in(log).summary().of(ID))
         .isEqualTo(
-            new ShowEras(Erasures.FIRST_GENERATION, Set.of("second", "third"), Set.of("ours", "theirs")));
+            new ShowEras(
+                Erasures.FIRST_GENERATION, Set.of("second", "third"), Set.of("ours", "theirs")));
     assertThat(Erasures.in(log).generations().of(SHOW).erased()).containsExactly(0);
   }
 
@@ -117,13 +125,15 @@ class ErasuresTest {
   void eachRebuildAndTheGateOpenAGenerationAndARebuildBeforeTheGateDoesNot() {
     log.beginIn(Format.OF_0_7).rebuild(1);
     assertThat(Erasures.in(log).generation(SHOW)).isZero();
-    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join())
+        .isInstanceOf(Outcome.Refused.class);
     FormatGate.pass(log).join().orThrow();
     int atGate = Erasures.in(log).generation(SHOW);
     log.rebuild(2);
     int rebuilt = Erasures.in(log).generation(SHOW);
     delete(log, "second");
-    assertThat(Erasures.in(log).generations().of(SHOW).erased()).containsExactlyInAnyOrder(0, atGate, rebuilt);
+    assertThat(Erasures.in(log).generations().of(SHOW).erased())
+        .containsExactlyInAnyOrder(0, atGate, rebuilt);
   }
 
   @Test
@@ -143,7 +153,8 @@ class ErasuresTest {
   void duringAnUpgradeNothingIsDeletedUntilTheStoresAreTakenOverWhichHappensOnce() {
     FormatGate.pass(log.beginIn(Format.OF_0_6)).join().orThrow();
     assertThat(ANN.proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
-    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join()).isInstanceOf(Outcome.Refused.class);
+    assertThat(new CloseGenerations(ID, Set.of(), "e", 0).proposeTo(log).join())
+        .isInstanceOf(Outcome.Refused.class);
     commit(
         log,
         new TakeOverStores(Set.of(7L), Map.of(ID, 3)),

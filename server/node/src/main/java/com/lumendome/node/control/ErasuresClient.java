@@ -1,26 +1,24 @@
 package com.lumendome.node.control;
 
-import com.lumendome.control.ControlView;
-import com.lumendome.control.Format;
-import com.lumendome.control.LogUnavailableException;
-import com.lumendome.control.history.Ancestry;
-import com.lumendome.control.history.Ancestry.EntryName;
-import com.lumendome.state.erasures.ErasureLog;
-import com.lumendome.state.erasures.Generations;
-import java.util.Optional;
-import java.util.function.Supplier;
-import com.lumendome.control.FormatGate;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.host.Causes;
 import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureChange;
+import com.lumendome.state.erasures.ErasureLog;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
@@ -28,7 +26,9 @@ import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Response;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 
 /** The {@link Erasures} as the operator's commands reach them. Calls block. */
 public final class ErasuresClient implements ErasureLog, AutoCloseable {

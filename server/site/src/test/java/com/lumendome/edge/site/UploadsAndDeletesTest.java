@@ -1,6 +1,5 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
@@ -9,7 +8,7 @@ import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.Receipt;
 import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.state.MemoryLog;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import com.lumendome.state.erasures.Erasures;
 import java.util.Optional;
 import java.util.Set;
@@ -62,7 +61,9 @@ class UploadsAndDeletesTest {
     assertThat(bob.got(Receipt.class))
         .extracting(Receipt::outcome)
         .containsExactly(Receipt.Outcome.SAVED);
-    assertThat(rig.lastUpload.generation()).isEqualTo(Erasures.in(log).generation(SiteRig.SHOW)).isNotZero();
+    assertThat(rig.lastUpload.generation())
+        .isEqualTo(Erasures.in(log).generation(SiteRig.SHOW))
+        .isNotZero();
   }
 
   @Test
@@ -98,7 +99,10 @@ class UploadsAndDeletesTest {
   }
 
   private void deleteShow() {
-    new CloseGenerations(SiteRig.SHOW.toString(), Set.of(), "next", 0).proposeTo(log).join().orThrow();
+    new CloseGenerations(SiteRig.SHOW.toString(), Set.of(), "next", 0)
+        .proposeTo(log)
+        .join()
+        .orThrow();
   }
 
   private void upload(SiteRig.Viewer viewer) {

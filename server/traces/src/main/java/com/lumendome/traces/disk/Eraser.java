@@ -1,19 +1,17 @@
 package com.lumendome.traces.disk;
 
-import java.util.ArrayList;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
-import java.util.Objects;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import com.lumendome.traces.wire.ShowDelete;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -43,8 +43,7 @@ final class HeldEntries {
     }
     Slot slot = slots.of(key);
     byte[] inSlot =
-        slot != null
-                && slot.chunkNumberOf(key) <= slot.highestChunk
+        slot != null && slot.chunkNumberOf(key) <= slot.highestChunk
             ? storage.get(slot.chunkRow(key))
             : null;
     return inSlot == null && anyLoose ? storage.get(key) : inSlot;

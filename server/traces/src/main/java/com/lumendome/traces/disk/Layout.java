@@ -65,8 +65,8 @@ import java.util.Arrays;
  * <p>Version 0.2.0 neither writes nor reads 'g' and 'p', and versions up to 0.4.0 pass over 'u',
  * 'o', 'd', 't' and 'x'. A disk turns to format 2, which earlier versions refuse, as it first
  * erases a whole show or an expired chunk. Version 0.5.0 refuses format 3, to which any disk turns
- * with its next entry or purge. No chunk is moved for that. Release 0.7 refuses format 4, to
- * which a disk turns with its first shelf or its first named erasure.
+ * with its next entry or purge. No chunk is moved for that. Release 0.7 refuses format 4, to which
+ * a disk turns with its first shelf or its first named erasure.
  */
 public final class Layout {
   static final int FIRST_FORMAT = 1;

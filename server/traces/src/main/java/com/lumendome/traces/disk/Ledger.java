@@ -1,21 +1,17 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.state.erasures.Generations;
-import com.lumendome.traces.wire.ClosedGeneration;
-import java.util.Set;
-import java.util.TreeSet;
-import java.nio.IntBuffer;
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.TraceChunk;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.LeftOutOfMaps;
 import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.BanNote;
+import com.lumendome.traces.wire.ClosedGeneration;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -23,6 +19,7 @@ import com.lumendome.traces.wire.ExpiryVote;
 import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.ShowDelete;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -30,9 +27,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,7 +159,9 @@ public final class Ledger {
         .<Entry>map(
             it ->
                 new ClosedGeneration(
-                        it.show(), Generations.nameOf(deletes.generation(it.show())), it.generation())
+                        it.show(),
+                        Generations.nameOf(deletes.generation(it.show())),
+                        it.generation())
                     .note())
         .orElse(entry);
   }
@@ -611,7 +613,10 @@ public final class Ledger {
         ? !deletes.has(tombstone) && eraser.eraseViewer(tombstone, changes)
         : whole.generation() > deletes.generation(whole.show())
             && eraser.eraseShow(
-                whole.show(), deletes.generation(whole.show()), it -> it < whole.generation(), changes);
+                whole.show(),
+                deletes.generation(whole.show()),
+                it -> it < whole.generation(),
+                changes);
   }
 
   void apply(List<Change> changes) {

@@ -6,7 +6,6 @@ import com.lumendome.host.Causes;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.disk.Storage.Change;
 import com.lumendome.traces.wire.Entry.Tombstone;
-import com.lumendome.traces.wire.ShowDelete;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;

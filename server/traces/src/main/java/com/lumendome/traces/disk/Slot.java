@@ -62,7 +62,8 @@ final class Slot {
 
   byte[] encode() {
     ByteBuffer rest = ByteBuffer.allocate(SECRET_BYTES + 8 + 4);
-    byte[] owner = Layout.join(viewing, rest.put(secret).putLong(number).putInt(generation).array());
+    byte[] owner =
+        Layout.join(viewing, rest.put(secret).putLong(number).putInt(generation).array());
     return shelved ? Layout.join(owner, new byte[] {1}) : owner;
   }
 

@@ -68,7 +68,9 @@ final class SlotDirectory {
     return slot != null && slot.generation == generation ? slot : null;
   }
 
-  /** The slots of each of the first viewings from this one on. Both are beginnings of chunks' keys. */
+  /**
+   * The slots of each of the first viewings from this one on. Both are beginnings of chunks' keys.
+   */
   List<List<Slot>> viewings(byte[] prefix, byte[] from, int most) {
     NavigableMap<byte[], List<Slot>> found = new TreeMap<>(Arrays::compareUnsigned);
     collect(Layout.inDirectory(prefix), Layout.inDirectory(from), most, found);
@@ -83,13 +85,15 @@ final class SlotDirectory {
       }
       byte[] start = Arrays.compareUnsigned(from, narrower) > 0 ? from : narrower;
       for (int generation : its.getValue()) {
-        collect(Layout.onShelf(narrower, generation), Layout.onShelf(start, generation), most, found);
+        collect(
+            Layout.onShelf(narrower, generation), Layout.onShelf(start, generation), most, found);
       }
     }
     return List.copyOf(found.values());
   }
 
-  private void collect(byte[] prefix, byte[] from, int most, NavigableMap<byte[], List<Slot>> found) {
+  private void collect(
+      byte[] prefix, byte[] from, int most, NavigableMap<byte[], List<Slot>> found) {
     storage.scan(
         prefix,
         from,

@@ -1,16 +1,15 @@
 package com.lumendome.traces.disk;
 
-import java.util.Map;
-import java.util.TreeMap;
 import com.lumendome.traces.disk.Storage.Change;
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -97,7 +96,8 @@ final class Slots {
     byte[] secret = new byte[Slot.SECRET_BYTES];
     secrets.nextBytes(secret);
     long number = storage.getLong(Layout.LAST_SLOT_KEY) + 1;
-    Slot slot = new Slot(number, Layout.generation(chunkKey), shelved, secret, Layout.viewingOf(chunkKey));
+    Slot slot =
+        new Slot(number, Layout.generation(chunkKey), shelved, secret, Layout.viewingOf(chunkKey));
     slot.highestChunk = Long.MIN_VALUE;
     changes.add(Change.setLong(Layout.LAST_SLOT_KEY, number));
     if (shelved) {

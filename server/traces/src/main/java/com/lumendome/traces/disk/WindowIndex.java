@@ -1,6 +1,5 @@
 package com.lumendome.traces.disk;
 
-import java.util.stream.Stream;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,11 +68,16 @@ public final class WindowIndex {
     TreeSet<byte[]> viewings = new TreeSet<>(Arrays::compareUnsigned);
     viewings.addAll(firstViewings(looseRows(show, number), viewers, _ -> true));
     List<byte[]> lists = new ArrayList<>(List.of(Layout.stretches(show)));
-    held.slots().directory().shelvesOf(show).forEach(it -> lists.add(Layout.stretchesOnShelf(show, it)));
+    held.slots()
+        .directory()
+        .shelvesOf(show)
+        .forEach(it -> lists.add(Layout.stretchesOnShelf(show, it)));
     for (byte[] stretches : lists) {
       viewings.addAll(
           firstViewings(
-              stretchRows(stretches, number), viewers, bits -> (windowsIn(bits) & bit(number)) != 0));
+              stretchRows(stretches, number),
+              viewers,
+              bits -> (windowsIn(bits) & bit(number)) != 0));
     }
     List<Entry> sample = new ArrayList<>();
     Set<String> taken = new HashSet<>();
@@ -251,7 +256,8 @@ public final class WindowIndex {
             Arrays.copyOfRange(shuffledViewing, Long.BYTES, shuffledViewing.length));
     int counted = deletes.get().generation(window.show());
     List<Slot> slots =
-        Stream.concat(Stream.of(counted), held.slots().directory().shelvesOf(window.show()).stream())
+        Stream.concat(
+                Stream.of(counted), held.slots().directory().shelvesOf(window.show()).stream())
             .distinct()
             .flatMap(generation -> Stream.ofNullable(held.slots().of(viewing, generation)))
             .toList();

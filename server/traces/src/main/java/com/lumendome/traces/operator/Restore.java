@@ -1,7 +1,5 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.Generations;
-import java.util.OptionalInt;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -10,6 +8,7 @@ import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -28,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;

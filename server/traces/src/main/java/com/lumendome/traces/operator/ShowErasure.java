@@ -7,7 +7,6 @@ import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.state.erasures.ErasureLog;
 import com.lumendome.state.erasures.Generations;
-import com.lumendome.state.erasures.ShowGenerations;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
@@ -70,7 +69,8 @@ public record ShowErasure(ErasureLog log, Stores stores, RandomGenerator random)
         new CloseGenerations(
             show.toString(),
             stores.generationsAt(show, log.position()),
-            "%016x".formatted(random.nextLong()), count);
+            "%016x".formatted(random.nextLong()),
+            count);
     log.commit(close);
     Generations now = log.generations();
     if (!now.knows(show, close.next())) {

@@ -1,6 +1,5 @@
 package com.lumendome.traces.operator;
 
-import java.security.SecureRandom;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.Json;
@@ -10,7 +9,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Layout;
@@ -25,6 +23,7 @@ import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -221,7 +220,8 @@ public final class TraceClient implements StorePages, AutoCloseable {
       byGroup.add(held.stream().mapToLong(ShowTraces::chunks).max().orElse(0));
     }
     long chunks = countOnce(byGroup, () -> List.of(Layout.chunksOf(show)), Ledger.MOST_COUNTED);
-    new ShowErasure(erasures, ShowErasure.Stores.reachedBy(client, groups), new SecureRandom()).decide(show, 0);
+    new ShowErasure(erasures, ShowErasure.Stores.reachedBy(client, groups), new SecureRandom())
+        .decide(show, 0);
     Set<String> erased = erasures.summary().of(show.toString()).erased();
     confirm(
         new DeleteList().addErased(show.toString(), erased),

@@ -1,21 +1,13 @@
 package com.lumendome.traces.server;
 
-import com.lumendome.control.Format;
-import com.lumendome.control.history.Ancestry;
-import com.lumendome.control.history.Ancestry.EntryName;
-import com.lumendome.state.erasures.ErasureLog;
-import com.lumendome.state.erasures.Generations;
-import com.lumendome.state.map.MapState;
-import com.lumendome.config.ClusterFile;
-import com.lumendome.traces.operator.ShowErasure;
-import com.lumendome.transport.client.OperatorClient;
-import java.io.IOException;
-import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.FormatGate;
 import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.host.Causes;
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.BadInputException;
@@ -24,17 +16,17 @@ import com.lumendome.media.TraceChunk;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.erasures.Ban;
-import com.lumendome.state.erasures.ErasureChange;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.map.MapState;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.LeftOutRun;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.ChunkCount;
 import com.lumendome.traces.disk.Layout;
+import com.lumendome.traces.operator.ShowErasure;
 import com.lumendome.traces.store.TraceStore;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
@@ -43,12 +35,15 @@ import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.transport.MachineLoop;
+import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -194,7 +189,8 @@ final class TraceRoutes {
 
   /** On the store's thread. */
   private int deleteCount(Digest show) {
-    return Math.max(store.deletes().generation(show), Erasures.in(log).generations().of(show).begun());
+    return Math.max(
+        store.deletes().generation(show), Erasures.in(log).generations().of(show).begun());
   }
 
   private Response generations(Request request) throws InterruptedException, ExecutionException {
@@ -374,7 +370,10 @@ final class TraceRoutes {
       chunks.add(chunk);
     }
     return Response.json(
-        awaitSaved(chunks.size(), (done, nowUs) -> store.saveLeftOut(chunks.stream().map(this::asSaved).toList(), done, nowUs)));
+        awaitSaved(
+            chunks.size(),
+            (done, nowUs) ->
+                store.saveLeftOut(chunks.stream().map(this::asSaved).toList(), done, nowUs)));
   }
 
   /** On the store's thread. A caller may give the generation that {@link #describeShow} told it. */

@@ -1,9 +1,9 @@
 package com.lumendome.traces.server;
 
-import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.host.files.RestartWitness;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.media.BadInputException;

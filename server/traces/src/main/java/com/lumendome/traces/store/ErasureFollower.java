@@ -1,21 +1,21 @@
 package com.lumendome.traces.store;
 
+import com.lumendome.control.ControlLog;
 import com.lumendome.control.Format;
 import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.Ancestry.EntryName;
-import com.lumendome.state.erasures.Generations;
-import com.lumendome.traces.wire.TraceMessage.LogMark;
-import com.lumendome.control.ControlLog;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.Storage;
 import com.lumendome.traces.wire.BanNote;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -90,10 +90,11 @@ final class ErasureFollower {
   /** Whether the disk has every delete up to this entry, which may be of another branch. */
   boolean hasFollowedTo(EntryName entry) {
     Ancestry ancestry = log.ancestry();
-    return entry.index() == 0 || (entry.index() <= synced.index()
-        && ancestry.sharedUpTo(synced) == synced.index()
-        && ancestry.sharedUpTo(entry) == entry.index()
-        && !hasStrays());
+    return entry.index() == 0
+        || (entry.index() <= synced.index()
+            && ancestry.sharedUpTo(synced) == synced.index()
+            && ancestry.sharedUpTo(entry) == entry.index()
+            && !hasStrays());
   }
 
   /** Whether the disk may hold chunks that a delete covers without naming them. */
@@ -130,7 +131,9 @@ final class ErasureFollower {
   /** Whether the peer may know of an erasure that this store does not. */
   boolean isBehind(LogMark peer) {
     LogMark own = mark();
-    return peer.run() == own.run() ? peer.erasures() > own.erasures() : !knowsRunOf(peer) && peer.erasures() > 0;
+    return peer.run() == own.run()
+        ? peer.erasures() > own.erasures()
+        : !knowsRunOf(peer) && peer.erasures() > 0;
   }
 
   private Generations logged() {
@@ -150,10 +153,13 @@ final class ErasureFollower {
   /** Whether the disk holds a delete that the log may have lost, and that peers would carry out. */
   boolean mayBeAhead() {
     Deletes disk = ledger.deletes();
-    return !onlyLogErases() && disk.wholeShows().stream()
-        .filter(show -> disk.generation(show) >= Erasures.FIRST_GENERATION)
-        .anyMatch(
-            show -> !log.caughtUp() || disk.generation(show) > Erasures.in(log).countedGeneration(show));
+    return !onlyLogErases()
+        && disk.wholeShows().stream()
+            .filter(show -> disk.generation(show) >= Erasures.FIRST_GENERATION)
+            .anyMatch(
+                show ->
+                    !log.caughtUp()
+                        || disk.generation(show) > Erasures.in(log).countedGeneration(show));
   }
 
   /** The lineage for a group that begins empty, once the cluster's id is known. */

@@ -24,7 +24,9 @@ final class GenerationFollower {
   private int searchedVersion;
   private List<Held> strays = List.of();
 
-  /** The strays that the disk had when {@link #read} began, so the log has heard of any later one. */
+  /**
+   * The strays that the disk had when {@link #read} began, so the log has heard of any later one.
+   */
   private List<Held> suspects = List.of();
 
   private CompletableFuture<Long> read = CompletableFuture.completedFuture(0L);

@@ -259,7 +259,9 @@ final class MapServer {
 
   /** Changes when chunks go that no viewer's tombstone names. */
   private int generation(MapWindow window) {
-    return ledger.deletes().generation(window.show()) + ledger.deletes().erased(window.show()).size() + ledger.keptMaps().sweeps();
+    return ledger.deletes().generation(window.show())
+        + ledger.deletes().erased(window.show()).size()
+        + ledger.keptMaps().sweeps();
   }
 
   private void answer(String site, MapQuery query, WindowMaps window) {

@@ -24,7 +24,11 @@ final class PendingWrites {
   private static final long GIVE_UP_US = 3_000_000;
 
   record Waiter(
-      Entry.Chunk entry, Position position, long commit, long sinceUs, Consumer<UploadResult> done) {}
+      Entry.Chunk entry,
+      Position position,
+      long commit,
+      long sinceUs,
+      Consumer<UploadResult> done) {}
 
   private record Recipient(String site, UploadResult result) {}
 
@@ -98,7 +102,9 @@ final class PendingWrites {
     if (ledger.deletes().refuses(entry)) {
       return UploadResult.REFUSED;
     }
-    return entry.generation() != erasures.generation(entry.show()) || ledger.deletes().eraserOf(entry) != null || ledger.isDoomed(entry, waiter.position())
+    return entry.generation() != erasures.generation(entry.show())
+            || ledger.deletes().eraserOf(entry) != null
+            || ledger.isDoomed(entry, waiter.position())
         ? UploadResult.RETRY
         : UploadResult.SAVED;
   }

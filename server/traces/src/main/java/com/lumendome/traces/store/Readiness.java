@@ -149,6 +149,11 @@ final class Readiness {
   /** A store that is cut off from both peers could keep a deleted trace in its maps for ever. */
   boolean knowsRecentDeletes(long nowUs) {
     return isCurrent()
-        && Stream.of(left, right).anyMatch(peer -> peer.linked(nowUs) && peer.sharedItsDeletes() && !erasures.isBehind(peer.logMark()));
+        && Stream.of(left, right)
+            .anyMatch(
+                peer ->
+                    peer.linked(nowUs)
+                        && peer.sharedItsDeletes()
+                        && !erasures.isBehind(peer.logMark()));
   }
 }

@@ -1,6 +1,5 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.machine.Peers;
 import com.lumendome.traces.DiskClaim;
 import com.lumendome.traces.StoreGroups;
@@ -11,6 +10,7 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.traces.wire.TraceMessage.Stamp;
 import com.lumendome.traces.wire.TraceMessage.Standing;
 import com.lumendome.traces.wire.TraceMessage.Status;
@@ -70,7 +70,13 @@ final class Replica {
   /** What it had at some moment when it let no other disk vote under this store's id. */
   private @Nullable Map<Long, Long> takeOverTarget;
 
-  Replica(String name, StoreConfig config, Enrolment enrolment, ErasureFollower erasures, Ledger ledger, Peers peers) {
+  Replica(
+      String name,
+      StoreConfig config,
+      Enrolment enrolment,
+      ErasureFollower erasures,
+      Ledger ledger,
+      Peers peers) {
     this.erasures = erasures;
     this.name = name;
     this.config = config;
@@ -80,7 +86,9 @@ final class Replica {
     this.ownAddress = config.addressHash(config.name());
     this.ledger = ledger;
     this.peers = peers;
-    Vote none = new Vote(groupHash, false, 0, 0, new Standing(0, 0, 0, ClockReading.NONE, 0, LogMark.START));
+    Vote none =
+        new Vote(
+            groupHash, false, 0, 0, new Standing(0, 0, 0, ClockReading.NONE, 0, LogMark.START));
     last = new Status(Stamp.NONE, Stamp.NONE, false, false, false, Map.of(), none);
   }
 
@@ -135,7 +143,11 @@ final class Replica {
   /** The streams are sent again from the peer's heads, now with tombstones for those chunks. */
   void receive(Declined declined, BooleanSupplier makeRoom) {
     ledger.letOnlyLogErase(erasures.onlyLogErases());
-    List<Entry> news = declined.tombstones().stream().map(ledger::fromPeer).filter(it -> !ledger.holds(it)).toList();
+    List<Entry> news =
+        declined.tombstones().stream()
+            .map(ledger::fromPeer)
+            .filter(it -> !ledger.holds(it))
+            .toList();
     if (news.isEmpty() || makeRoom.getAsBoolean()) {
       news.forEach(ledger::add);
       cursors.clear();
@@ -327,7 +339,7 @@ final class Replica {
                       ledger.deletes().claimOn(name).disk(),
                       clock,
                       config.addressHash(name),
- erasures.mark())));
+                      erasures.mark())));
       peers.send(name, TraceCodec.encode(status));
     }
   }

@@ -1,8 +1,8 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.Format;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.BadInputException;
@@ -392,7 +392,9 @@ public final class TraceStore implements PeerMachine {
         hasRoom,
         enrolment.stands(),
         readiness.obstacle(hasRoom, sealed, nowUs),
-        ledger.unpurgedDeletes() + erasures.unwritten() + (banSweep.isDone() && !mayLackErasure() ? 0 : 1),
+        ledger.unpurgedDeletes()
+            + erasures.unwritten()
+            + (banSweep.isDone() && !mayLackErasure() ? 0 : 1),
         2 - silent.size(),
         ledger.entries(),
         Math.max(left.behind(), right.behind()),
@@ -409,10 +411,11 @@ public final class TraceStore implements PeerMachine {
   }
 
   private void take(String site, Digest id, Entry.Chunk chunk, long nowUs) {
-    if (!isInGeneration(chunk) && enrolment.stands() && (left.takesCopies(nowUs) || right.takesCopies(nowUs))) {
+    if (!isInGeneration(chunk)
+        && enrolment.stands()
+        && (left.takesCopies(nowUs) || right.takesCopies(nowUs))) {
       Digest show = chunk.show();
-      peers.send(
-          site, TraceCodec.encode(new ShowGeneration(show, generation(show))));
+      peers.send(site, TraceCodec.encode(new ShowGeneration(show, generation(show))));
     }
     save(chunk, result -> pending.tell(site, id, result), nowUs);
   }
@@ -452,7 +455,9 @@ public final class TraceStore implements PeerMachine {
   }
 
   private boolean mayLackErasure() {
-    return erasures.hasStrays() || erasures.isBehind(left.logMark()) || erasures.isBehind(right.logMark());
+    return erasures.hasStrays()
+        || erasures.isBehind(left.logMark())
+        || erasures.isBehind(right.logMark());
   }
 
   private boolean keepsApart() {

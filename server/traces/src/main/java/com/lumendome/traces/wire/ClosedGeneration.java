@@ -15,7 +15,8 @@ import java.util.regex.Pattern;
  * @param next where a store that has yet to hear the log saves the show instead
  */
 public record ClosedGeneration(Digest show, int name, int next) {
-  private static final Pattern FORM = Pattern.compile("closed ([0-9a-f]{64}) ([0-7][0-9a-f]{7}) ([0-7][0-9a-f]{7})");
+  private static final Pattern FORM =
+      Pattern.compile("closed ([0-9a-f]{64}) ([0-7][0-9a-f]{7}) ([0-7][0-9a-f]{7})");
 
   public static Optional<ClosedGeneration> in(Tombstone note) {
     Matcher parts = FORM.matcher(note.viewer());

@@ -1,11 +1,11 @@
 package com.lumendome.traces.wire;
 
-import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.wire.TraceMessage.Declined;
 import com.lumendome.traces.wire.TraceMessage.Forward;
+import com.lumendome.traces.wire.TraceMessage.LogMark;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
 import com.lumendome.traces.wire.TraceMessage.MapReply;
 import com.lumendome.traces.wire.TraceMessage.MembershipQuery;

@@ -19,8 +19,8 @@ public sealed interface TraceMessage {
   record Outcome(UploadResult result, List<Digest> uploads) implements TraceMessage {}
 
   /**
-   * Store to site: upload this show's chunks in this generation. Since the
-   * site names it, a copy of an upload that was held up on its way cannot undo a delete.
+   * Store to site: upload this show's chunks in this generation. Since the site names it, a copy of
+   * an upload that was held up on its way cannot undo a delete.
    */
   record ShowGeneration(Digest show, int generation) implements TraceMessage {}
 

@@ -1,16 +1,15 @@
 package com.lumendome.traces.disk;
 
-import com.lumendome.state.erasures.Erasures;
-import com.lumendome.traces.wire.ClosedGeneration;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.wire.ClosedGeneration;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.MapWindow;
-import com.lumendome.traces.wire.ShowDelete;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -1,13 +1,10 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
-import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
-import com.lumendome.state.erasures.ShowGenerations;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.state.MemoryLog;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.Erasures;
@@ -55,10 +52,7 @@ class RandomRestoresTest {
         case 1 -> backups.add(new Made(erasIn(log).held(), Set.copyOf(stored)));
         case 2 -> {
           new CloseGenerations(ID, Set.of(), "era" + step, 0).proposeTo(log).join().orThrow();
-          Erasures.in(log).generations().erasureOf(SHOW)
-              .proposeTo(log)
-              .join()
-              .orThrow();
+          Erasures.in(log).generations().erasureOf(SHOW).proposeTo(log).join().orThrow();
           withTheKeys.addAll(erasIn(log).erased());
           deleted.addAll(stored);
           stored.clear();

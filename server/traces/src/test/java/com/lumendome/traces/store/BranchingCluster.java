@@ -42,7 +42,12 @@ final class BranchingCluster implements ErasureLog, ShowErasure.Stores {
 
   BranchingCluster(LogWorld world, long seed) {
     this.world = world;
-    group = new Group(STORES, seed, node -> world.log(STORES.contains(node) ? node : "r1"), () -> world.run(5));
+    group =
+        new Group(
+            STORES,
+            seed,
+            node -> world.log(STORES.contains(node) ? node : "r1"),
+            () -> world.run(5));
     within(10, this::works);
   }
 
@@ -52,7 +57,9 @@ final class BranchingCluster implements ErasureLog, ShowErasure.Stores {
   }
 
   boolean within(double seconds, BooleanSupplier done) {
-    for (long untilUs = group.nowUs + Math.round(seconds * 1e6); !done.getAsBoolean(); group.run(0.025)) {
+    for (long untilUs = group.nowUs + Math.round(seconds * 1e6);
+        !done.getAsBoolean();
+        group.run(0.025)) {
       if (group.nowUs >= untilUs) {
         return false;
       }

@@ -1,24 +1,19 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.control.ControlLog;
-import com.lumendome.control.history.Ancestry;
-import com.lumendome.control.history.Ancestry.EntryName;
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
-import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
-import com.lumendome.state.erasures.Erasures;
-import com.lumendome.state.erasures.Generations;
-import com.lumendome.state.erasures.ShowGenerations;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.ControlLog;
 import com.lumendome.control.Format;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.machine.Peers;
 import com.lumendome.media.Digest;
 import com.lumendome.state.MemoryLog;
 import com.lumendome.state.erasures.ErasureChange;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
+import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.TraceRelay;
@@ -50,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Trace stores and one site in virtual time, on a network that misbehaves when told to. */
 final class Group {
@@ -357,7 +354,8 @@ final class Group {
                     tell.accept(store);
                   }
                 });
-            if (groups.stream().allMatch(group -> group.stream().filter(told::contains).count() >= 2)) {
+            if (groups.stream()
+                .allMatch(group -> group.stream().filter(told::contains).count() >= 2)) {
               next.run();
               return true;
             }
@@ -451,7 +449,9 @@ final class Group {
               copy.log.setReachable(false);
             }
           });
-      List.copyOf(unconfirmed).stream().filter(BooleanSupplier::getAsBoolean).forEach(unconfirmed::remove);
+      List.copyOf(unconfirmed).stream()
+          .filter(BooleanSupplier::getAsBoolean)
+          .forEach(unconfirmed::remove);
       eachStep.run();
     }
   }

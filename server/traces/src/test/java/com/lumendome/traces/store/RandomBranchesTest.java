@@ -288,24 +288,29 @@ class RandomBranchesTest {
       log = cluster.read();
       before = uploads.stream().filter(it -> it.saved).toList();
       EntryName position = log.lastEntry();
-      cluster.two(store -> store.hasErasedThrough(position) && store.read(null, 1, false).isPresent());
+      cluster.two(
+          store -> store.hasErasedThrough(position) && store.read(null, 1, false).isPresent());
     } catch (IOException e) {
       return false;
     }
     List<String> stores = new ArrayList<>(STORES);
     Collections.shuffle(stores, random);
     List<String> exported = new ArrayList<>();
-    if (!group.export(List.of(stores), log.lastEntry(), it -> exported.add(it.viewer())).isEmpty()) {
+    if (!group
+        .export(List.of(stores), log.lastEntry(), it -> exported.add(it.viewer()))
+        .isEmpty()) {
       return false;
     }
     assertThat(exported).as("%s", story).doesNotHaveDuplicates();
     Set<String> kept = new HashSet<>(exported);
     // Until the stores have met again, what a restore has left on one may be in no export.
-    copies().forEach((viewer, count) -> {
-      if (count == 1 && !cluster.works()) {
-        kept.add(viewer);
-      }
-    });
+    copies()
+        .forEach(
+            (viewer, count) -> {
+              if (count == 1 && !cluster.works()) {
+                kept.add(viewer);
+              }
+            });
     assertThat(before).allSatisfy(it -> checkKept(it, kept));
     deletions.forEach(deletion -> checkGone(deletion, log, exported));
     return true;
@@ -319,9 +324,14 @@ class RandomBranchesTest {
     boolean covered =
         deletions.stream()
             .anyMatch(
-                it -> it.proposed && it.show.equals(upload.chunk.show()) && upload.savedUploadBeganUs <= it.returnedUs);
+                it ->
+                    it.proposed
+                        && it.show.equals(upload.chunk.show())
+                        && upload.savedUploadBeganUs <= it.returnedUs);
     if (!covered && !upload.restoredAway) {
-      assertThat(viewers).as("%s: saved, and not deleted since", story).contains(upload.chunk.viewer());
+      assertThat(viewers)
+          .as("%s: saved, and not deleted since", story)
+          .contains(upload.chunk.viewer());
     }
   }
 
@@ -334,7 +344,8 @@ class RandomBranchesTest {
     if (!deletion.succeeded || entry == null || log.ancestry().sharedUpTo(entry) < entry.index()) {
       return;
     }
-    boolean rebuiltSince = log.index() / LogPosition.GENERATION > entry.index() / LogPosition.GENERATION;
+    boolean rebuiltSince =
+        log.index() / LogPosition.GENERATION > entry.index() / LogPosition.GENERATION;
     assertThat(
             deletion.covered.stream()
                 .filter(it -> it.lastBeganUs < deletion.beganUs)
@@ -347,7 +358,11 @@ class RandomBranchesTest {
   /** By viewer, on how many disks its chunk is. */
   private Map<String, Long> copies() {
     return STORES.stream()
-        .flatMap(store -> Ledger.chunksIn(group.disks.get(store).backup()).stream().map(Entry::viewer).distinct())
+        .flatMap(
+            store ->
+                Ledger.chunksIn(group.disks.get(store).backup()).stream()
+                    .map(Entry::viewer)
+                    .distinct())
         .collect(Collectors.groupingBy(viewer -> viewer, Collectors.counting()));
   }
 

@@ -58,7 +58,8 @@ class RebuiltClusterTest {
     group.run(15);
 
     assertThat(exported(Group.TWO)).containsExactly(Chunks.id(group.present(ANN)));
-    assertThat(ABC).allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(ANN)))));
+    assertThat(ABC)
+        .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(ANN)))));
     save("c", group.present(BOB));
   }
 
@@ -155,7 +156,8 @@ class RebuiltClusterTest {
     group.regroup(Group.TWO);
     group.run(5);
     assertThat(group.held("d")).containsExactly(Chunks.id(other));
-    assertThat(exported(Group.TWO)).containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(group.present(LATER)));
+    assertThat(exported(Group.TWO))
+        .containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(group.present(LATER)));
   }
 
   @Test

@@ -1,30 +1,30 @@
 package com.lumendome.traces.store;
 
-import com.lumendome.control.Format;
-import com.lumendome.media.Digest;
-import com.lumendome.traces.disk.Ledger;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
+import com.lumendome.media.Digest;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
+import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The delete of everybody's traces of a show. */
 class ShowDeleteTest {
@@ -43,8 +43,7 @@ class ShowDeleteTest {
     group.run(3);
     for (String store : Group.ONE.getFirst()) {
       assertThat(group.held(store))
-          .containsExactlyInAnyOrder(
-              Chunks.id(other), Chunks.id(group.present(LATER)));
+          .containsExactlyInAnyOrder(Chunks.id(other), Chunks.id(group.present(LATER)));
       assertThat(group.health(store).unpurgedDeletes()).isZero();
     }
   }
@@ -59,15 +58,12 @@ class ShowDeleteTest {
     group.cutFromLog.add("c");
     group.cut.clear();
     assertThat(group.await(unaware)).isEqualTo(RETRY);
-    assertThat(group.await(group.saveAt("c", group.present(LATER))))
-        .isEqualTo(SAVED);
+    assertThat(group.await(group.saveAt("c", group.present(LATER)))).isEqualTo(SAVED);
     assertThat(group.health("c").unpurgedDeletes()).as("until it hears the log").isPositive();
     group.cutFromLog.clear();
     group.run(1);
     assertThat(Group.ONE.getFirst())
-        .allMatch(
-            store ->
-                group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
+        .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
   }
 
   @Test
@@ -172,9 +168,7 @@ class ShowDeleteTest {
     assertThat(group.result(LATER)).isEqualTo(SAVED);
     group.run(1);
     assertThat(all)
-        .allMatch(
-            store ->
-                group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
+        .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
   }
 
   @Test

@@ -41,7 +41,8 @@ class TraceCodecTest {
                 true,
                 9,
                 -8L,
-                new TraceMessage.Standing(1, -2, 3, new ClockReading(5, -7, 8, 4), 6, new TraceMessage.LogMark(77, 2)))),
+                new TraceMessage.Standing(
+                    1, -2, 3, new ClockReading(5, -7, 8, 4), 6, new TraceMessage.LogMark(77, 2)))),
         new TraceMessage.Status(
             new Stamp(1, 2),
             Stamp.NONE,
@@ -50,7 +51,12 @@ class TraceCodecTest {
             false,
             Map.of(),
             new TraceMessage.Vote(
-                6, false, 0, 0, new TraceMessage.Standing(0, 0, 0, ClockReading.NONE, 0, TraceMessage.LogMark.START))),
+                6,
+                false,
+                0,
+                0,
+                new TraceMessage.Standing(
+                    0, 0, 0, ClockReading.NONE, 0, TraceMessage.LogMark.START))),
         new TraceMessage.MapQuery(window, -1, -9L),
         new TraceMessage.MapReply(window, 8, -9L, List.of(new byte[] {1, 2})),
         new TraceMessage.MapReply(window, 8, 0, List.of(new byte[0], new byte[] {1, 2})),

@@ -1,7 +1,5 @@
 package com.lumendome.edge.server.tick;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.auction.Auction;
@@ -23,7 +21,7 @@ import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Upload;
 import com.lumendome.seats.SeatMap;
 import com.lumendome.state.MemoryLog;
-import com.lumendome.state.erasures.ErasureChange.EraseShow;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.TraceCodec;
@@ -35,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
