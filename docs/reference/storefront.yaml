@@ -65,7 +65,7 @@ paths:
   /v1/refunds:
     post:
       summary: Ends the tickets that an order or a viewer has so far, and their viewings
-      description: An origin takes 8 at a time. To repeat one also ends the tickets that were sold in between.
+      description: An origin takes 256 at a time. To repeat one also ends the tickets that were sold in between.
       security: [{tickets: []}]
       requestBody:
         required: true

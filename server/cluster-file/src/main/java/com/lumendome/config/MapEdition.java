@@ -1,5 +1,6 @@
 package com.lumendome.config;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
@@ -66,16 +67,37 @@ public record MapEdition(String cluster, long index, int version, String packed)
 
   /** See {@link ClusterFile#laterGroups}. Only a whole map has any. */
   public List<Set<String>> laterGroups() {
-    return YamlValue.parse(yaml(), "the cluster's map " + version, Path.of("."))
-        .items("registrar_groups")
-        .stream()
+    return parsed().items("registrar_groups").stream()
         .skip(1)
-        .map(
-            group ->
-                group.items("members").stream()
-                    .map(it -> it.get("id").text())
-                    .collect(Collectors.toSet()))
+        .map(group -> idsOf(group.items("members").stream()))
         .toList();
+  }
+
+  /** The ids of each site's machines. */
+  public List<Set<String>> machinesBySite() {
+    return parsed().items("sites").stream()
+        .map(site -> site.find("edges").map(YamlValue::items).orElse(List.of(site)))
+        .map(machines -> idsOf(machines.stream()))
+        .toList();
+  }
+
+  /** The ids of the origins, registrars and trace stores. */
+  public Set<String> nodesOutsideSites() {
+    YamlValue map = parsed();
+    return idsOf(
+        Stream.concat(
+            map.items("origins").stream(),
+            Stream.of("registrar_groups", "trace_groups")
+                .flatMap(key -> map.items(key).stream())
+                .flatMap(group -> group.items("members").stream())));
+  }
+
+  private YamlValue parsed() {
+    return YamlValue.parse(yaml(), "the cluster's map " + version, Path.of("."));
+  }
+
+  private static Set<String> idsOf(Stream<YamlValue> nodes) {
+    return nodes.map(it -> it.get("id").text()).collect(Collectors.toSet());
   }
 
   /** Whether this is the map of that file, as it is written. */

@@ -1,5 +1,6 @@
 package com.lumendome.state;
 
+import com.lumendome.state.map.Fences;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.history.MemberDisks;
@@ -24,6 +25,7 @@ public final class ControlParts {
         ShowNotes.KIND,
         PlacementState.KIND,
         MapState.KIND,
+        Fences.KIND,
         Erasures.KIND,
         LostChanges.KIND,
         MemberDisks.KIND);

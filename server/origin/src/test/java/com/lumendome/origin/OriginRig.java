@@ -117,7 +117,7 @@ public final class OriginRig implements AutoCloseable {
   public AccessClient.Delivery unpublish(String id) {
     long index = catalogue.commit(new CatalogueChange.Unpublish(id, List.of())).index();
     AccessClient.Delivery delivery =
-        new AccessClient(cluster, operator).confirm(index, List.of(id));
+        new AccessClient(cluster, operator).confirm(log.lastEntry(), index, List.of(id));
     assertThat(delivery.inDoubt()).isEmpty();
     return delivery;
   }

@@ -1,5 +1,6 @@
 package com.lumendome.seats;
 
+import java.util.Set;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import java.util.ArrayList;
@@ -7,7 +8,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One vote on who holds each seat of its group. It has no disk and never talks to other registrars.
+ * One vote on who holds each seat of its group. It saves no seat and never talks to other registrars.
  * The time given with a message must have been read after that message arrived.
  */
 public final class Registrar implements PeerMachine {
@@ -31,6 +32,7 @@ public final class Registrar implements PeerMachine {
   private final Peers peers;
   private final long servesFromUs;
   private final SeatTable table = new SeatTable();
+  private volatile Set<String> fenced = Set.of();
   private long sweepAtUs;
   private long yeses;
   private long refusedHeld;
@@ -54,6 +56,11 @@ public final class Registrar implements PeerMachine {
     this.sweepAtUs = servesFromUs;
   }
 
+  /** From now on these machines get no answer. Any thread may call it. */
+  public void fence(Set<String> machines) {
+    fenced = Set.copyOf(machines);
+  }
+
   @Override
   public void receive(String from, byte[] message, long nowUs) {
     Forwarded passed = Forwarded.decode(message);
@@ -61,7 +68,7 @@ public final class Registrar implements PeerMachine {
       peers.send(passed.machine, new Forwarded(from, passed.message).encode());
       return;
     }
-    if (nowUs < servesFromUs) {
+    if (nowUs < servesFromUs || fenced.contains(from)) {
       return;
     }
     SeatRequest request = SeatRequest.decode(message);

@@ -50,6 +50,7 @@ public final class RegistrarServer {
             log -> {
               AccessUpkeep.installAtRegistrar(node, log);
               ErasuresClient.serve(node, log);
+              FenceKeeper.serve(node, log);
             },
             () -> MapFeed.followOthers(node));
 
@@ -58,6 +59,7 @@ public final class RegistrarServer {
     // The silence starts once the port is bound: until then an earlier process could still answer.
     node.start();
     Registrar registrar = new Registrar(map, node.peers(), MachineLoop.nowUs());
+    node.own(new FenceKeeper(node, registrar)).start();
     node.loop().afterEachCycle(() -> status = registrar.status(MachineLoop.nowUs()));
     node.loop().start(registrar, TICK_US);
   }

@@ -48,6 +48,21 @@ class SeatStoriesTest {
   }
 
   @Test
+  void aMachineThatTwoRegistrarsFenceLosesItsSeatsWithinALeaseUntilOneLetsItIn() {
+    Seat seat = seatedAtA();
+
+    world.node("r1").fence("a");
+    assertThat(world.runGranting(a, seat, 3_000 * MS)).isTrue();
+    world.node("r2").fence("a");
+    world.run(THREE.leaseUs());
+    assertThat(world.runUntilGrant(a, seat)).isEqualTo(10_000 * MS);
+    assertThat(world.runUntilGrant(b, b.claim("bob", 1, 0))).isLessThan(100 * MS);
+
+    world.node("r2").fence();
+    assertThat(world.runUntilGrant(a, seat)).isLessThan(THREE.leaseUs());
+  }
+
+  @Test
   void aSeatDoesNotCoverTheTimeBeforeItWasWon() {
     long beforeUs = a.clockUs();
     Seat seat = seatedAtA();

@@ -56,6 +56,10 @@ final class SeatWorld {
       return ((Registrar) machine).status(clockUs());
     }
 
+    void fence(String... machines) {
+      ((Registrar) machine).fence(Set.of(machines));
+    }
+
     Seat claim(String viewer, long counter, long nonce) {
       Seat seat = keeper().claim(viewer, counter, nonce, clockUs());
       claims.add(new Claim(viewer, seat));

@@ -25,13 +25,15 @@ final class Refunds {
 
   private record Refunded(int connectionsEnded, List<String> down, List<String> inDoubt) {}
 
-  /** Each opens a connection to every site. */
-  private final Turns turns = new Turns(8, "refunds");
+  /** Enough for 1,000 a second where the farthest site takes a quarter of a second to confirm. */
+  private final Turns turns = new Turns(256, "refunds");
 
   private final Inquiry inquiry;
+  private final FleetConnections fleet;
 
   Refunds(Inquiry inquiry) {
     this.inquiry = inquiry;
+    fleet = inquiry.node().own(new FleetConnections(inquiry));
   }
 
   Response refund(Request request) throws IOException, InterruptedException {
@@ -39,12 +41,9 @@ final class Refunds {
     try (Closeable _ = turns.take()) {
       long index = commit(refund);
       inquiry.catchUp();
-      ClusterFile cluster = inquiry.cluster();
-      try (OperatorClient client = inquiry.client(cluster, AccessClient.SILENCE)) {
-        AccessClient.Delivery done = new AccessClient(cluster, client).confirm(index, List.of());
-        return Response.json(new Refunded(done.connectionsEnded(), done.down(), done.inDoubt()))
-            .withStatus(done.inDoubt().isEmpty() ? 200 : 202);
-      }
+      AccessClient.Delivery done = fleet.couriers().confirm(inquiry.log().lastEntry(), index);
+      return Response.json(new Refunded(done.connectionsEnded(), done.down(), done.inDoubt()))
+          .withStatus(done.inDoubt().isEmpty() ? 200 : 202);
     }
   }
 

@@ -1,5 +1,13 @@
 package com.lumendome.tickets;
 
+import java.util.function.Predicate;
+import java.util.function.Function;
+import java.util.Objects;
+import com.lumendome.host.Causes;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.history.Generation;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteSpec;
@@ -38,7 +46,14 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    * @param left what is left to do, by a node or by the operator
    */
   public record Delivery(
-      int connectionsEnded, List<String> down, List<String> inDoubt, List<String> left) {}
+      int connectionsEnded, List<String> down, List<String> inDoubt, List<String> left) {
+    /** With the reason, if any, why a node may have been missed. */
+    Delivery unless(Optional<String> doubt) {
+      List<String> all =
+          Stream.concat(inDoubt.stream(), doubt.map(why -> "every node: " + why).stream()).toList();
+      return new Delivery(connectionsEnded, down, all, left);
+    }
+  }
 
   /**
    * What the origins know between them.
@@ -99,17 +114,30 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
    */
   public static Delivery confirmEverywhere(
       KnownMap map, Duration silence, long index, List<String> shows) {
+    Optional<String> doubt = map.doubt();
+    Ancestry.EntryName upTo = new Ancestry.EntryName(Ancestry.NO_EPOCH, index);
+    try (ControlClient log = new ControlClient(map.cluster())) {
+      upTo = doubt.isPresent() ? upTo : log.lastEntry();
+    } catch (LogUnavailableException e) {
+      doubt = Optional.of(Causes.describe(e));
+    }
     try (OperatorClient client = new OperatorClient(map.cluster(), silence)) {
-      Delivery known = new AccessClient(map.cluster(), client).confirm(index, shows);
-      List<String> inDoubt = new ArrayList<>(known.inDoubt);
-      map.doubt().ifPresent(doubt -> inDoubt.add("every node: " + doubt));
-      return new Delivery(known.connectionsEnded, known.down, inDoubt, known.left);
+      return new AccessClient(map.cluster(), client).confirm(upTo, index, shows).unless(doubt);
     }
   }
 
-  /** Waits for each origin and site to act on a change, and on the unpublishing of the shows. */
-  public Delivery confirm(long index, List<String> shows) {
+  /**
+   * Waits for each origin and site to act on a change, and on the unpublishing of the shows.
+   *
+   * @param upTo an entry that is no earlier than the change, whose index alone does not name it
+   */
+  public Delivery confirm(Ancestry.EntryName upTo, long index, List<String> shows) {
     Commit commit = new Commit(index, shows);
+    return gather(nodes -> NodePoll.ask(nodes, node -> confirmAt(node, upTo, commit, List.of())));
+  }
+
+  /** {@code ask} gives each node's confirmation, or none if it is known not to run. */
+  Delivery gather(Function<List<Member>, List<NodePoll.Answer<Optional<Confirmation>>>> ask) {
     List<String> inDoubt = new ArrayList<>();
     List<String> left = new ArrayList<>();
     int ended = 0;
@@ -119,8 +147,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     for (int round = 0; round < 2; round++) {
       List<Member> asked = down;
       down = new ArrayList<>();
-      for (NodePoll.Answer<Optional<Confirmation>> answer :
-          NodePoll.ask(asked, node -> confirmAt(node, commit))) {
+      for (NodePoll.Answer<Optional<Confirmation>> answer : ask.apply(asked)) {
         Optional<Confirmation> confirmation = answer.value();
         if (confirmation == null) {
           inDoubt.add(String.valueOf(answer.failure()));
@@ -137,16 +164,22 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
     return new Delivery(ended, down.stream().map(Member::id).toList(), inDoubt, left);
   }
 
+  /** By whatever copy of the log each origin has. */
   public Survey survey() {
-    return surveyAt(0);
+    return surveyOf(_ -> true);
   }
 
   /**
    * An origin follows a rebuilt log a moment late, and does not know until then that sales may have
-   * been lost. So one that is in an earlier generation than this index is not up to date.
+   * been lost. So only one that is in the log's generation is up to date.
+   *
+   * @param log empty if it cannot be read
    */
-  public Survey surveyAt(long logIndex) {
-    long generationStart = logIndex - logIndex % LogPosition.GENERATION;
+  public Survey surveyIn(Optional<Generation> log) {
+    return surveyOf(origin -> log.filter(origin::isSameAs).isPresent());
+  }
+
+  private Survey surveyOf(Predicate<Generation> isUpToDate) {
     Map<String, Long> expiries = new TreeMap<>();
     List<KeyLedger.UnknownSales> unknown = new ArrayList<>();
     List<Instant> times = new ArrayList<>();
@@ -158,7 +191,7 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
               Optional.ofNullable(summary.unknownSales()).ifPresent(unknown::addAll);
               Optional.ofNullable(summary.originTime())
                   .filter(_ -> summary.informed() && summary.unknownSales() != null)
-                  .filter(_ -> summary.index() >= generationStart)
+                  .filter(_ -> isUpToDate.test(generationOf(summary)))
                   .ifPresent(times::add);
               Optional.ofNullable(summary.signsWith()).ifPresent(key -> signing.put(origin, key));
             });
@@ -169,6 +202,13 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
         all ? times.stream().min(Instant::compareTo) : Optional.empty(),
         signing,
         Map.of());
+  }
+
+  /** A node of release 0.7.0 tells only its index. */
+  private static Generation generationOf(Summary summary) {
+    return Objects.requireNonNullElse(
+        summary.generation(),
+        new Generation(summary.index() / LogPosition.GENERATION, Ancestry.NO_EPOCH));
   }
 
   /** See {@code AccessState.usedSites}. It is by the newest origin or site that has caught up. */
@@ -195,9 +235,11 @@ public record AccessClient(ClusterFile cluster, OperatorClient client) {
   }
 
   /** Empty if the node is known not to run. */
-  private Optional<Confirmation> confirmAt(String node, Commit commit) throws IOException {
+  Optional<Confirmation> confirmAt(
+      String node, Ancestry.EntryName upTo, Commit commit, List<Long> also) throws IOException {
     try {
-      return Optional.of(client.post(node, AccessRoutes.CONFIRM_PATH, commit, Confirmation.class));
+      String path = AccessRoutes.confirmPath(upTo, also);
+      return Optional.of(client.post(node, path, commit, Confirmation.class));
     } catch (IOException e) {
       if (ClosedPorts.ofNode(cluster, node)) {
         return Optional.empty();

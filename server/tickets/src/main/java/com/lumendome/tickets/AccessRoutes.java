@@ -1,5 +1,12 @@
 package com.lumendome.tickets;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.Collections;
+import com.lumendome.transport.http.Request;
+import com.lumendome.media.BadInputException;
+import com.lumendome.control.history.Generation;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.ControlLog;
 import com.lumendome.host.Json;
 import com.lumendome.node.Node;
@@ -36,8 +43,15 @@ public final class AccessRoutes {
     }
   }
 
-  /** The node acts on the commit. {@code left} is what it, or the operator, has yet to do. */
-  record Confirmation(int connectionsEnded, @Nullable String left) {}
+  /**
+   * The node acts on the commit.
+   *
+   * @param left what it, or the operator, has yet to do
+   * @param alsoEnded the connections that each further revocation has ended. A node of release
+   *     0.7.0 tells none
+   */
+  record Confirmation(
+      int connectionsEnded, @Nullable String left, @Nullable List<Integer> alsoEnded) {}
 
   /**
    * It holds no viewers' digests and no secrets.
@@ -52,10 +66,12 @@ public final class AccessRoutes {
       Set<String> usedSites,
       @Nullable Instant originTime,
       @Nullable String signsWith,
-      @Nullable List<KeyLedger.UnknownSales> unknownSales) {}
+      @Nullable List<KeyLedger.UnknownSales> unknownSales,
+      @Nullable Generation generation) {}
 
   private final ControlLog log;
-  private volatile ToIntFunction<Commit> connections = _ -> 0;
+  private volatile Function<List<Commit>, List<Integer>> connections =
+ commits -> Collections.nCopies(commits.size(), 0);
   private volatile Function<List<String>, Optional<String>> workLeft = _ -> Optional.empty();
   private volatile Supplier<@Nullable String> signsWith = () -> null;
 
@@ -66,11 +82,24 @@ public final class AccessRoutes {
         .post(
             CONFIRM_PATH,
             Access.ORIGIN_OR_OPERATOR,
-            request -> confirm(request.json(Commit.class)));
+            this::confirm);
   }
 
-  /** The function ends the connections, and counts them, by which a misspelt name shows. */
-  public void endConnectionsWith(ToIntFunction<Commit> ending) {
+  /**
+   * Release 0.7.0 refuses a body with more than the {@link Commit}, so the rest is in the query.
+   *
+   * @param upTo an entry that is no earlier than the commit
+   * @param also the indexes of further revocations up to there
+   */
+  static String confirmPath(Ancestry.EntryName upTo, List<Long> also) {
+    return CONFIRM_PATH
+        + Stream.concat(Stream.of(upTo.epoch(), upTo.index()), also.stream())
+            .map(String::valueOf)
+            .collect(Collectors.joining(",", "?entries=", ""));
+  }
+
+  /** The function ends the connections, and counts each commit's, by which a misspelt name shows. */
+  public void endConnectionsWith(Function<List<Commit>, List<Integer>> ending) {
     connections = ending;
   }
 
@@ -100,21 +129,54 @@ public final class AccessRoutes {
             state.usedSites(),
             clocks.slowest().orElse(null),
             signsWith.get(),
-            state.keys().unknownSales()));
+            state.keys().unknownSales(),
+            log.ancestry().generationOf(index)));
   }
 
-  private Response confirm(Commit commit) {
+  private Response confirm(Request request) {
+    Commit commit = request.json(Commit.class);
+    List<Long> numbers =
+        request
+            .query("entries")
+            .map(AccessRoutes::numbersOf)
+            .orElse(List.of(Ancestry.NO_EPOCH, commit.index));
+    reach(new Ancestry.EntryName(numbers.get(0), numbers.get(1)));
+    List<Integer> ended =
+        connections.apply(
+            Stream.concat(
+                    Stream.of(commit), numbers.stream().skip(2).map(it -> new Commit(it, List.of())))
+                .toList());
+    Optional<String> left =
+        commit.shows.isEmpty() ? Optional.empty() : workLeft.apply(commit.shows);
+    return Response.json(
+        new Confirmation(ended.getFirst(), left.orElse(null), ended.subList(1, ended.size())));
+  }
+
+  private static List<Long> numbersOf(String text) {
     try {
-      log.await(commit.index).join();
+      List<Long> numbers = Stream.of(text.split(",", -1)).map(Long::valueOf).toList();
+      if (numbers.size() >= 2) {
+        return numbers;
+      }
+    } catch (NumberFormatException e) {
+      // The same words as for too few.
+    }
+    throw new BadInputException("entries are an epoch and one or more indexes");
+  }
+
+  /** A copy that a restore has left behind may have come as far by another way. */
+  private void reach(Ancestry.EntryName entry) {
+    try {
+      log.await(entry.index()).join();
     } catch (CompletionException e) {
       throw new HttpError(
           503,
           "the change has not reached it: "
               + Objects.requireNonNullElse(e.getCause(), e).getMessage());
     }
-    int ended = connections.applyAsInt(commit);
-    Optional<String> left =
-        commit.shows.isEmpty() ? Optional.empty() : workLeft.apply(commit.shows);
-    return Response.json(new Confirmation(ended, left.orElse(null)));
+    if (log.ancestry().sharedUpTo(entry) < entry.index()) {
+      throw new HttpError(
+          503, "the change has not reached it: its copy has parted from the control log");
+    }
   }
 }

@@ -1,5 +1,15 @@
 package com.lumendome.tickets;
 
+import java.util.stream.LongStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
+import java.lang.reflect.Proxy;
+import com.lumendome.control.replica.SimulatedDisk;
+import com.lumendome.control.replica.LogWorld;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.ControlLog;
+import com.lumendome.control.history.Generation;
+import com.lumendome.control.history.Ancestry;
 import static com.lumendome.control.history.LogPosition.GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -45,7 +55,7 @@ class AccessClientTest {
               _ -> {
                 await().pollDelay(CHANCE).atMost(WAIT).until(() -> true);
                 late.start();
-                return Response.json(new AccessRoutes.Confirmation(0, null));
+                return Response.json(new AccessRoutes.Confirmation(0, null, null));
               });
 
       Delivery delivery = confirm(cluster);
@@ -66,8 +76,56 @@ class AccessClientTest {
   }
 
   @Test
+  void aNodeThatHasComeAsFarOnALostBranchConfirmsNothing() throws IOException {
+    LogWorld world = LogWorld.founded(1);
+    world.run(500);
+    Map<String, SimulatedDisk> backup = world.backUp(LogWorld.ALL);
+    world.restartAllFrom(backup);
+    LongStream.range(0, 20).forEach(world::commit);
+    ControlView lost = world.log("r1").state;
+    world.restartAllFrom(backup);
+    long index = world.commit(1);
+    world.run(500);
+    Ancestry.EntryName entry = world.log("r1").lastEntry();
+    assertThat(lost.index()).isGreaterThan(entry.index());
+
+    try (TestCluster cluster = new TestCluster(folder);
+        Node left = new Node(cluster.path, "s1", Role.EDGE);
+        Node following = new Node(cluster.path, "s2", Role.EDGE);
+        OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
+      new NodeAccess(left, frozenAt(lost));
+      new NodeAccess(following, frozenAt(world.log("r1").state));
+      left.start();
+      following.start();
+
+      assertThat(new AccessClient(cluster.file, operator).confirm(entry, index, List.of()).inDoubt())
+          .singleElement()
+          .asString()
+          .contains("s1", "has parted");
+    }
+  }
+
+  /** The copy of a node that was paused, and has yet to notice that its source is gone. */
+  private static ControlLog frozenAt(ControlView copy) {
+    MemoryLog rest = new MemoryLog();
+    return (ControlLog)
+        Proxy.newProxyInstance(
+            ControlLog.class.getClassLoader(),
+            new Class<?>[] {ControlLog.class},
+            (_, method, arguments) ->
+                switch (method.getName()) {
+                  case "await" -> CompletableFuture.completedFuture(copy.index());
+                  case "ancestry" -> copy.ancestry();
+                  default -> method.invoke(rest, arguments);
+                });
+  }
+
+  @Test
   void noKeyIsFreeWhileTheOriginsHaveYetToFollowARebuiltLog() throws IOException {
-    Summary idle = new Summary(true, 9, Map.of(), Set.of(), Instant.now(), "2-00000000", List.of());
+    Generation theirs = new Generation(1, 7);
+    Summary idle =
+        new Summary(
+            true, GENERATION + 9, Map.of(), Set.of(), Instant.now(), "2-00000000", List.of(), theirs);
     try (TestCluster cluster = new TestCluster(folder);
         OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
       for (String origin : List.of("origin1", "origin2")) {
@@ -78,14 +136,16 @@ class AccessClientTest {
       }
       AccessClient origins = new AccessClient(cluster.file, operator);
 
-      assertThat(origins.surveyAt(GENERATION - 1).mayHaveTickets("1-00000000")).isFalse();
-      assertThat(origins.surveyAt(GENERATION).mayHaveTickets("1-00000000")).isTrue();
+      assertThat(origins.surveyIn(Optional.of(theirs)).mayHaveTickets("1-00000000")).isFalse();
+      assertThat(List.of(new Generation(2, 8), new Generation(1, 8), new Generation(0, 0)))
+          .allMatch(log -> origins.surveyIn(Optional.of(log)).mayHaveTickets("1-00000000"));
+      assertThat(origins.surveyIn(Optional.empty()).mayHaveTickets("1-00000000")).isTrue();
     }
   }
 
   private static Delivery confirm(TestCluster cluster) {
     try (OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
-      return new AccessClient(cluster.file, operator).confirm(9, List.of());
+      return new AccessClient(cluster.file, operator).confirm(new Ancestry.EntryName(Ancestry.NO_EPOCH, 9), 9, List.of());
     }
   }
 }

@@ -1,5 +1,6 @@
 package com.lumendome.cli.access;
 
+import com.lumendome.control.history.Generation;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -121,12 +122,11 @@ public final class KeysCommand {
     }
     map.orRefuse("nothing was retired");
     AccessClient.Survey survey;
-    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT);
-        ControlClient log = new ControlClient(cluster)) {
-      // Without the log no origin counts as up to date, so every key is kept.
-      long index = log.readIndex().exceptionally(_ -> Long.MAX_VALUE).join();
+    try (OperatorClient client = new OperatorClient(cluster, AccessReport.TIMEOUT)) {
       survey =
-          new AccessClient(cluster, client).surveyAt(index).forKeys(ticketKeys(cluster).madeAt());
+          new AccessClient(cluster, client)
+              .surveyIn(generationOfLog(cluster))
+              .forKeys(ticketKeys(cluster).madeAt());
     }
     TicketKeys.Retirement done = ticketKeys(cluster).retire(idle, survey::mayHaveTickets);
     out.println("Retired ticket keys: " + list(done.retired()));
@@ -140,6 +140,15 @@ public final class KeysCommand {
       out.println("Kept " + key + ": " + whyKept(key, survey) + ".");
     }
     return commitRetirements(cluster);
+  }
+
+  /** Without the log no origin counts as up to date, so every key is kept. */
+  private static Optional<Generation> generationOfLog(ClusterFile cluster) {
+    try (ControlClient log = new ControlClient(cluster)) {
+      return Optional.of(log.generation());
+    } catch (LogUnavailableException e) {
+      return Optional.empty();
+    }
   }
 
   /** The files act at once, and the log also at nodes that miss them, or lose them in a restore. */

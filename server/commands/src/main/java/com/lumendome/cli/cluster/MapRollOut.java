@@ -1,5 +1,7 @@
 package com.lumendome.cli.cluster;
 
+import com.lumendome.control.wire.LogStanding;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapChanges;
@@ -165,8 +167,10 @@ final class MapRollOut implements AutoCloseable {
       committed = new MapState.Editions(committed.general(), edition, firstFor);
     }
     basis.set(committed.latest());
+    StoppedNodes fences = new StoppedNodes(log, running(), stopped);
+    fences.raise();
     if (!committed.firstFor().isEmpty()) {
-      List<String> problems = confirmDivision(stopped);
+      List<String> problems = confirmDivision(stopped, fences);
       if (!problems.isEmpty()) {
         return problems;
       }
@@ -206,12 +210,18 @@ final class MapRollOut implements AutoCloseable {
    * once no site goes by the old ones. A machine that starts on an old disk may catch up from any
    * origin or site, so each of those must have the map in its copy of the log.
    */
-  private List<String> confirmDivision(List<String> stopped) throws InterruptedException {
+  private List<String> confirmDivision(List<String> stopped, StoppedNodes fences) throws InterruptedException {
     MapSurvey machines = awaitMap(running(), committed.firstFor()::contains);
     List<String> problems = new ArrayList<>();
     List<String> behind = new ArrayList<>(machines.idsWhere(map -> !isNext(map)));
     behind.addAll(until(() -> mayRun(lackingTheEntry(), stopped), List::isEmpty));
     if (behind.isEmpty()) {
+      List<String> open = until(fences::registrarsYetToHold, List::isEmpty);
+      if (!open.isEmpty()) {
+        return List.of(
+            "map %d comes into force only once most of each group of registrars give no seats to the machines named with --stopped. Start these, or name them with --stopped too, and repeat this command: %s"
+                .formatted(version(), MapSurvey.some(open)));
+      }
       Thread.sleep(SETTLING);
       MapState.confirm(log, version()).join().orThrow();
     } else {
@@ -228,14 +238,22 @@ final class MapRollOut implements AutoCloseable {
         running().members().stream()
             .filter(node -> node.role().servesShows() && next.find(node.id()).isPresent())
             .toList();
-    long index = committed.latest().index();
+    // A copy that a restore has left behind may have come as far by another way.
+    Ancestry.EntryName last = log.lastEntry();
     try (OperatorClient client = new OperatorClient(running(), SILENCE)) {
-      return NodePoll.ask(followers, id -> ControlClient.standing(client, id).last().index())
+      return NodePoll.ask(followers, id -> hasEntry(ControlClient.standing(client, id), last))
           .stream()
-          .filter(answer -> answer.value() == null || answer.value() < index)
+          .filter(answer -> !Boolean.TRUE.equals(answer.value()))
           .map(answer -> answer.node().id())
           .toList();
     }
+  }
+
+  private boolean hasEntry(LogStanding node, Ancestry.EntryName lastInLog) {
+    Ancestry.EntryName applied = node.applied();
+    return applied != null
+        && applied.epoch() == lastInLog.epoch()
+        && applied.index() >= committed.latest().index();
   }
 
   private List<String> mayRun(List<String> nodes, List<String> stopped) {

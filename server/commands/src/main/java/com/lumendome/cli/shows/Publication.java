@@ -331,7 +331,7 @@ final class Publication implements AutoCloseable {
     if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
       // Until they have the change, sites refuse its earlier tickets.
       nodes
-          .confirm(done.index(), List.of())
+          .confirm(up.log.lastEntry(), done.index(), List.of())
           .inDoubt()
           .forEach(why -> notes.accept("not yet known to " + why));
     }

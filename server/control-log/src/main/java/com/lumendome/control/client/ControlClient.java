@@ -1,5 +1,14 @@
 package com.lumendome.control.client;
 
+import com.lumendome.transport.client.NodePoll;
+import com.lumendome.control.wire.StrayNodes;
+import com.lumendome.control.history.Generation;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.Set;
+import java.util.Optional;
+import java.util.Objects;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlView;
@@ -33,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 public final class ControlClient implements Proposer, AutoCloseable {
   /** Longer than a node's, since a command's first request also loads its code. */
   private static final int READ_MS = 5_000;
+
+  private static final int NAMING_TRIES = 100;
+  private static final int NAMING_PAUSE_MS = 20;
 
   private static final Duration SILENCE = Duration.ofSeconds(8);
 
@@ -82,6 +94,45 @@ public final class ControlClient implements Proposer, AutoCloseable {
   }
 
   /**
+   * Names an entry that is no earlier than any that was committed before the call. It blocks, and
+   * throws {@link LogUnavailableException} if the log is out of reach.
+   */
+  public Ancestry.EntryName lastEntry() {
+    return Objects.requireNonNull(standingAfterRead().applied());
+  }
+
+  /** The generation of the {@link #lastEntry}. */
+  public Generation generation() {
+    return standingAfterRead().generation();
+  }
+
+  private LogStanding standingAfterRead() {
+    try {
+      return host.submit(() -> caller.read().thenCompose(at -> standingAt(at, NAMING_TRIES))).join();
+    } catch (CompletionException e) {
+      throw new LogUnavailableException(Causes.describe(e));
+    }
+  }
+
+  /** The member that has passed the read on may apply the entry a moment later, or have failed. */
+  private CompletableFuture<LogStanding> standingAt(LogPosition read, int triesLeft) {
+    if (triesLeft == 0) {
+      throw new LogUnavailableException("no registrar has reached the control log's last entry");
+    }
+    return host.ask(caller.lastHelpful(), LogCall.STANDING, true, READ_MS)
+        .exceptionally(_ -> LogStanding.EMPTY)
+        .thenCompose(
+            member -> {
+              Ancestry.EntryName applied = member.applied();
+              return applied != null && applied.index() >= read.index()
+                  ? CompletableFuture.completedFuture(member)
+                  : host.delay(NAMING_PAUSE_MS)
+                      .thenCompose(_ -> caller.read())
+                      .thenCompose(_ -> standingAt(read, triesLeft - 1));
+            });
+  }
+
+  /**
    * A copy of the format and of these parts, with every change that was committed before the call.
    * It blocks, and throws {@link LogUnavailableException} if the log is out of reach.
    */
@@ -126,6 +177,25 @@ public final class ControlClient implements Proposer, AutoCloseable {
   /** What a member, an origin or a site says of its copy. The metrics credential will do. */
   public static LogStanding standing(OperatorClient client, String node) throws IOException {
     return client.post(node, LogCall.STANDING.path(), true, LogStanding.class);
+  }
+
+  /**
+   * The {@link StrayNodes#complaint} of the first two members that answer, if they have one. A
+   * member of release 0.7.0 has none. It blocks.
+   */
+  public static Optional<String> strays(OperatorClient client, ClusterFile cluster) {
+    Set<String> ids = new ConcurrentSkipListSet<>();
+    AtomicInteger answers = new AtomicInteger();
+    String path = StrayNodes.CALL.path() + "?format=" + Format.NEWEST.number();
+    NodePoll.first(
+        cluster.registrarGroups().getFirst(),
+        member -> {
+          ids.addAll(client.post(member, path, true, StrayNodes.class).ids());
+          return answers.incrementAndGet() >= 2;
+        });
+    return ids.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new StrayNodes(List.copyOf(ids)).complaint());
   }
 
   /** Whether a node says that it runs without a copy of the log. */

@@ -101,6 +101,12 @@ public final class Ancestry {
     return new EntryName(begun == null ? NO_EPOCH : begun.getValue(), index);
   }
 
+  /** Of an entry that this copy has. */
+  public Generation generationOf(long index) {
+    long number = index / LogPosition.GENERATION;
+    return new Generation(number, nameOf(number * LogPosition.GENERATION).epoch());
+  }
+
   /** The last entry of each of the latest epochs, the newest first. */
   public synchronized List<EntryName> latestEnds(int epochs) {
     return spans.sequencedValues().reversed().stream()

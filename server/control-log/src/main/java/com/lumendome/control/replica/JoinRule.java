@@ -62,9 +62,15 @@ final class JoinRule {
     LogCensus all = members.and(followers);
     List<String> unheard = all.unheard(host);
     if (!unheard.isEmpty()) {
+      List<String> lacked = strays.aheadOf(all.of(all.best()).last());
       return new Wait(
-          "it cannot be sure of its log, so it waits for %s. To start without them, run 'lumen control rebuild --skip-silent'"
-              .formatted(String.join(", ", unheard)));
+          "it cannot be sure of its log, so it waits for %s.%s To start without them, run 'lumen control rebuild --skip-silent'"
+              .formatted(
+                  String.join(", ", unheard),
+                  lacked.isEmpty()
+                      ? ""
+                      : " Its map lacks %s, whose log is later."
+                          .formatted(String.join(", ", lacked))));
     }
     if (members.clusters() > 1) {
       return new Wait("it waits for the member whose folder is from another cluster");

@@ -1,5 +1,7 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.SkipKeeper;
+import com.lumendome.control.PartKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.Format;
@@ -247,11 +249,7 @@ final class LogRebuild {
                       .keySet());
               skipped.addAll(chosen.all.silentOf(host.everyNode()));
               skipped.addAll(member.strays.aheadOf(log.at()));
-              log.beginGeneration(
-                  chosen.all.of(chosen.all.best()).last().generation() + 1,
-                  host.random().nextLong(),
-                  host.members(),
-                  List.copyOf(skipped));
+              beginGeneration(chosen, List.copyOf(skipped));
               Set<LogPosition> merged = new HashSet<>();
               parted.forEach(
                   (node, copy) -> {
@@ -262,6 +260,17 @@ final class LogRebuild {
                     }
                   });
             });
+  }
+
+  private void beginGeneration(Chosen chosen, List<String> skipped) {
+    long epoch = host.random().nextLong();
+    long number = chosen.all.of(chosen.all.best()).last().generation() + 1;
+    chosen.state.beginGeneration(number, epoch, host.members(), skipped);
+    for (PartKind<?> kind : member.kinds) {
+      if (chosen.state.part(kind) instanceof SkipKeeper part) {
+        part.skipped(epoch, skipped);
+      }
+    }
   }
 
   /**
@@ -336,10 +345,16 @@ final class LogRebuild {
 
   private String describe(Chosen chosen) {
     List<String> silent = chosen.all.silentOf(host.everyNode());
-    return "rebuilt the control log from %s, which had it up to index %d%s"
+    LogPosition last = chosen.all.of(chosen.node).last();
+    List<String> strays = member.strays.aheadOf(last);
+    return "rebuilt the control log from %s, which had it up to index %d%s%s"
         .formatted(
             chosen.node,
-            chosen.all.of(chosen.node).last().index(),
-            silent.isEmpty() ? "" : ", without " + String.join(", ", silent));
+            last.index(),
+            silent.isEmpty() ? "" : ", without " + String.join(", ", silent),
+            strays.isEmpty()
+                ? ""
+                : ". Its map lacks %s, whose log is later. Run 'lumen map apply --overwrite' with a file that has them"
+                    .formatted(String.join(", ", strays)));
   }
 }

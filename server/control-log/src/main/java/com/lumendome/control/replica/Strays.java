@@ -1,5 +1,6 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.wire.StrayNodes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.history.LogPosition;
@@ -31,6 +32,7 @@ final class Strays {
   Strays(LogHost host) {
     this.host = host;
     host.serve(LogCall.KNOCK, knock -> completedFuture(note(knock)));
+    host.serve(StrayNodes.CALL, _ -> completedFuture(knocking()));
   }
 
   private boolean note(LogCall.Knock knock) {
@@ -58,15 +60,17 @@ final class Strays {
 
   /** Names those that still knock, since no revocation reaches them. */
   @Nullable String complaint() {
+    StrayNodes knocking = knocking();
+    return knocking.ids().isEmpty() ? null : knocking.complaint();
+  }
+
+  private StrayNodes knocking() {
     knockedMs
         .entrySet()
         .removeIf(
             it ->
                 host.nowMs() - it.getValue() > LogHealth.QUIET_MS
                     || host.everyNode().contains(it.getKey()));
-    return knockedMs.isEmpty()
-        ? null
-        : "these nodes run, but are not on the map, so they learn of no revocation: %s. Stop them, or add them with 'lumen map apply'"
-            .formatted(String.join(", ", knockedMs.keySet()));
+    return new StrayNodes(List.copyOf(knockedMs.keySet()));
   }
 }

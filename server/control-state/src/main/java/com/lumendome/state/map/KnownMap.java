@@ -1,5 +1,6 @@
 package com.lumendome.state.map;
 
+import com.lumendome.control.client.ControlClient;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
 import com.lumendome.control.client.LocalFolders;
@@ -48,7 +49,14 @@ public record KnownMap(
 
   /** For a command that fails on a doubt, and so takes longer to clear one. */
   public static KnownMap committed(ClusterFile own, Path file) {
-    return find(own, file, PATIENTLY);
+    KnownMap map = find(own, file, PATIENTLY);
+    if (map.doubt.isPresent() || !map.heard) {
+      return map;
+    }
+    try (OperatorClient client = new OperatorClient(own, Privilege.METRICS, BRIEFLY)) {
+      return new KnownMap(
+          map.cluster, map.edition, true, ControlClient.strays(client, own), map.usedSites);
+    }
   }
 
   /** The cluster, if there is no doubt. {@code undone} says what the command has not done. */

@@ -1,5 +1,7 @@
 package com.lumendome.edge.server;
 
+import java.util.concurrent.locks.LockSupport;
+import com.lumendome.state.map.Fences;
 import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
@@ -134,7 +136,8 @@ public final class EdgeServer {
             latest -> node.loop().execute(_ -> driver.site().share(latest)));
     groups =
         new GroupsFollower(
-            node.cluster().laterGroups(),
+            node.id(),
+            node.cluster(),
             access.log(),
             voucher -> node.loop().execute(_ -> driver.site().seatsVouchedBy(voucher)));
     door.findShowsWith(
@@ -194,6 +197,8 @@ public final class EdgeServer {
     node.loop().start(assembly.machine(driver), driver.site().tickUs());
     groups.start();
     share.start();
+    node.warnWhile(groups::warning);
+    access.keepChecking(() -> liftFence(access.log()));
     node.own(new SiteHealth(node, driver.site(), access));
     node.own(
         new SteeringReporter(
@@ -228,6 +233,19 @@ public final class EdgeServer {
     groups.update();
     share.update();
     node.loop().execute(_ -> driver.site().traceGroups(cluster.openTraceIds()));
+  }
+
+  /** Blocks. A copy that has the fence has the map that it enforces, so the machine obeys that. */
+  private void liftFence(ControlLog log) {
+    Long fence = log.part(Fences.KIND).ids().byMachine().get(node.id());
+    if (fence != null) {
+      groups.update();
+      share.update();
+      // Its last grant under the former share ends with the tick.
+      long tickUs = node.loop().call(_ -> driver.site().tickUs()).join();
+      LockSupport.parkNanos(2 * tickUs * 1_000);
+      new Fences.Lift(node.id(), fence).proposeTo(log).join().orThrow();
+    }
   }
 
   private void useSources(ClusterFile cluster) {

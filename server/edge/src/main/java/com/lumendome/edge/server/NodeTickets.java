@@ -197,8 +197,12 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     reviewer.interrupt();
   }
 
-  private synchronized int endConnections(AccessRoutes.Commit commit) {
+  private synchronized List<Integer> endConnections(List<AccessRoutes.Commit> commits) {
     review();
+    return commits.stream().map(this::takeCount).toList();
+  }
+
+  private int takeCount(AccessRoutes.Commit commit) {
     List<String> causes =
         commit.shows().isEmpty()
             ? List.of(String.valueOf(AccessState.serialAt(commit.index())))

@@ -662,7 +662,7 @@ class AccessTest {
 
   private Delivery revoke(String key) {
     long index = new Revocation(List.of(key)).proposeTo(log).join().orThrow().index();
-    return new AccessClient(cluster, operator).confirm(index, List.of());
+    return new AccessClient(cluster, operator).confirm(log.lastEntry(), index, List.of());
   }
 
   private String ticket(String viewer, int lifeS) throws IOException {

@@ -204,7 +204,7 @@ class UnseenCopyTest {
   private void assertItIsHeldBack() throws IOException {
     assertThat(
             new AccessClient(rig.cluster, rig.operator)
-                .confirm(rig.log.index(), List.of(id))
+                .confirm(rig.log.lastEntry(), rig.log.index(), List.of(id))
                 .left())
         .singleElement()
         .asString()

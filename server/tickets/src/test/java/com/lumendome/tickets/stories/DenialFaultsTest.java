@@ -1,5 +1,7 @@
 package com.lumendome.tickets.stories;
 
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -62,7 +64,7 @@ class DenialFaultsTest {
   void aConfirmedDenialThatAnyDiskHoldsIsInForce(@TempDir Path folder) throws IOException {
     Keys keys = SimulatedTickets.keysIn(folder);
     Map<String, Integer> counts = new TreeMap<>();
-    LogWorld.playSeeds(30, seed -> new Story(seed, keys, counts).play());
+    LogWorld.playSeeds(30, seed -> new Story(LogWorld.founded(seed), keys, counts).play(() -> {}));
     System.out.println(counts);
     if (Long.getLong("log.seed") == null) {
       assertThat(counts)
@@ -75,6 +77,24 @@ class DenialFaultsTest {
               "skips",
               "denials that came back");
     }
+  }
+
+  /** Restores go back behind the gate, and nodes hand denials back across it. */
+  @Test
+  void soItIsThroughAnUpgradeFromTheLastRelease(@TempDir Path folder) throws IOException {
+    Keys keys = SimulatedTickets.keysIn(folder);
+    LogWorld.playSeeds(
+        15,
+        seed -> {
+          LogWorld world = LogRestoreFaultsTest.beforeGate(seed);
+          Story story = new Story(world, keys, new TreeMap<>());
+          story.play(
+              () -> {
+                if (world.random.nextInt(12) == 0) {
+                  story.commits(FormatGate::pass);
+                }
+              });
+        });
   }
 
   /**
@@ -101,20 +121,21 @@ class DenialFaultsTest {
     private final Set<Confirmed> skipped = new LinkedHashSet<>();
     private int names;
 
-    Story(long seed, Keys keys, Map<String, Integer> counts) {
-      world = LogWorld.founded(seed);
+    Story(LogWorld world, Keys keys, Map<String, Integer> counts) {
+      this.world = world;
       random = world.random;
       tickets = new SimulatedTickets(world, keys);
       this.counts = counts;
     }
 
-    void play() {
+    void play(Runnable afterEachStep) {
       world.mostDelayMs = 1 + random.nextInt(20);
       backups.add(world.backUp(nodes()));
       for (int step = 0; step < 60; step++) {
         act();
         world.run(random.nextInt(1_500));
         check();
+        afterEachStep.run();
       }
       bringAllBack();
     }

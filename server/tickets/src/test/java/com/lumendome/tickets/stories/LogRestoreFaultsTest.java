@@ -1,5 +1,14 @@
 package com.lumendome.tickets.stories;
 
+import java.util.Collection;
+import com.lumendome.tickets.TicketJudge;
+import java.util.stream.IntStream;
+import java.io.UncheckedIOException;
+import com.lumendome.control.FormatGate;
+import com.lumendome.control.Format;
+import com.lumendome.control.history.LogPosition;
+import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.Generation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -42,6 +51,26 @@ class LogRestoreFaultsTest {
     LogWorld.playSeeds(25, seed -> new Story(seed, keys).play(() -> {}));
   }
 
+  /** A third begin in the format of release 0.7.0, to which their restores go back. */
+  @Test
+  void soAmidSkippedNodesRepeatedRefundsSalesInProgressAndAnUpgrade() throws IOException {
+    Keys keys = SimulatedTickets.keysIn(folder);
+    LogWorld.playSeeds(
+        24,
+        seed -> {
+          Story story = new Story(seed % 3 == 0 ? beforeGate(seed) : LogWorld.founded(seed), keys);
+          story.play(story::actWider);
+        });
+  }
+
+  static LogWorld beforeGate(long seed) {
+    try {
+      return LogWorld.beginIn(Format.OF_0_7, seed);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Test
   void noKeyOfAnUnexpiredTicketCanBeRetired() throws IOException {
     Keys folderOfKeys = SimulatedTickets.keysIn(folder);
@@ -67,16 +96,17 @@ class LogRestoreFaultsTest {
         new SimulatedTickets(LogWorld.founded(0), SimulatedTickets.keysIn(folder))
             .sell("ann")
             .orElseThrow(),
+        new Generation(0, 0),
         List.of(),
         1);
     history.confirmed(1);
     assertThatThrownBy(() -> history.checkKept(Set.of())).hasMessageContaining("dropped");
-    assertThatThrownBy(() -> history.checkSite(List.of(1L, 1L), _ -> Optional.empty()))
+    assertThatThrownBy(() -> history.checkSite(List.of(1L, 1L), Optional.empty(), _ -> Optional.empty()))
         .hasMessageContaining("once");
-    assertThatThrownBy(() -> history.checkSite(List.of(1L), _ -> Optional.of(Denial.Kind.TICKET)))
+    assertThatThrownBy(() -> history.checkSite(List.of(1L), Optional.empty(), _ -> Optional.of(Denial.Kind.TICKET)))
         .hasMessageContaining("works");
     history.revoked("ann", 2);
-    assertThatThrownBy(() -> history.checkSite(List.of(2L), _ -> Optional.empty()))
+    assertThatThrownBy(() -> history.checkSite(List.of(2L), Optional.empty(), _ -> Optional.empty()))
         .hasMessageContaining("ends every");
   }
 
@@ -92,15 +122,20 @@ class LogRestoreFaultsTest {
     private List<Boolean> restoresWithMemory = List.of(true, false, false);
     private long lastNumber;
     private int groups;
+    private boolean hasSkipped;
 
     Story(long seed, Keys keys) {
-      world = LogWorld.founded(seed);
-      random = world.random;
-      tickets = new SimulatedTickets(world, keys);
+      this(LogWorld.founded(seed), keys);
       if (seed % 25 == 24) {
         world.outgrowTheRing();
         world.members.forEach(world::start);
       }
+    }
+
+    Story(LogWorld world, Keys keys) {
+      this.world = world;
+      random = world.random;
+      tickets = new SimulatedTickets(world, keys);
     }
 
     void play(Runnable atOriginAfterEachStep) {
@@ -147,14 +182,50 @@ class LogRestoreFaultsTest {
       }
     }
 
+    /** A third of the steps get one more deed. The origin is up. */
+    void actWider() {
+      String viewer = any(VIEWERS);
+      switch (random.nextInt(18)) {
+        case 0, 1 -> skipTheKeeperOfARevocation(viewer);
+        case 2 -> IntStream.range(0, 9 + random.nextInt(4)).forEach(_ -> revoke(viewer));
+        case 3, 4 -> tickets.sell(viewer, () -> revoke(viewer)).ifPresent(this::note);
+        case 5 -> world.finish(FormatGate.pass(world.log("o1")));
+        default -> {}
+      }
+      check();
+    }
+
+    /** All nodes but one go back to a backup, and sell again before that one returns. */
+    private void skipTheKeeperOfARevocation(String viewer) {
+      backUp();
+      Map<String, SimulatedDisk> others = new TreeMap<>(any(backups));
+      others.replaceAll((_, disk) -> disk.backup());
+      others.remove(any(List.of("s1", "s2", world.members.getLast())));
+      revoke(viewer);
+      world.run(500);
+      stopAll();
+      world.restore(others);
+      history.owesOnly(haveParted(others.keySet()) ? heldByEveryCopy() : heldBy(others.keySet()));
+      world.heal();
+      others.keySet().forEach(world::start);
+      world.run(2_000);
+      history.mayMerge = true;
+      hasSkipped = true;
+      rebuild(new LogCall.Rebuild(null, true));
+      world.run(2_000);
+      sell(viewer);
+      if (random.nextBoolean()) {
+        mend();
+      }
+    }
+
     private void sell(String viewer) {
-      ifUp(
-          "o1",
-          () ->
-              tickets
-                  .sell(viewer)
-                  .ifPresent(
-                      ticket -> history.sold(ticket, List.copyOf(world.numbers("o1")), commit())));
+      ifUp("o1", () -> tickets.sell(viewer).ifPresent(this::note));
+    }
+
+    private void note(TicketJudge.Admitted sold) {
+      Generation generation = world.log("o1").state.generation();
+      history.sold(sold, generation, List.copyOf(world.numbers("o1")), commit());
     }
 
     private void revoke(String viewer) {
@@ -224,7 +295,8 @@ class LogRestoreFaultsTest {
       some.replaceAll((_, disk) -> withMemory ? disk : disk.backup());
       stopAll();
       world.restore(some);
-      history.owesOnly(held());
+      // A log that went on without a node takes only the denials of that node's copy.
+      history.owesOnly(hasSkipped && haveParted(nodes()) ? heldByEveryCopy() : held());
       startInAnyOrder();
       revoke(any(VIEWERS));
     }
@@ -247,10 +319,11 @@ class LogRestoreFaultsTest {
                 .filter(world::isUp)
                 .anyMatch(id -> String.valueOf(world.log(id).health().trouble()).contains("merge"));
         history.mayMerge |= asked.from() != null || asksForMerge;
+        Set<Long> inEveryCopy = heldByEveryCopy();
         CompletableFuture<String> done = world.beginRebuild(asked);
         world.runUntil(90_000, done::isDone);
         if (asked.from() != null || asksForMerge) {
-          history.owesOnly(Set.of());
+          history.owesOnly(inEveryCopy);
           backups.clear();
         }
       }
@@ -287,15 +360,40 @@ class LogRestoreFaultsTest {
       history.checkKept(held());
       for (String site : List.of("s1", "s2")) {
         if (world.isUp(site) && world.log(site).caughtUp()) {
-          history.checkSite(world.numbers(site), ticket -> tickets.show(site, ticket));
+          ControlState copy = world.log(site).state;
+          long begun = copy.generation().number() * LogPosition.GENERATION;
+          history.checkSite(
+              world.numbers(site),
+              Optional.of(copy.generation()).filter(_ -> !copy.isBefore(Format.OF_0_8, begun)),
+              ticket -> tickets.show(site, ticket));
         }
       }
     }
 
     /** On any node's disk. */
     private Set<Long> held() {
+      return heldBy(nodes());
+    }
+
+    /** What no choice between the copies may drop. */
+    private Set<Long> heldByEveryCopy() {
+      Set<Long> held = held();
+      nodes().stream()
+          .filter(id -> world.stateOnDisk(id).index() > 0)
+          .forEach(id -> held.retainAll(Set.copyOf(world.numbersOnDisk(id))));
+      return held;
+    }
+
+    private boolean haveParted(Collection<String> ids) {
+      List<ControlState> copies = ids.stream().map(world::stateOnDisk).toList();
+      return copies.stream()
+          .noneMatch(
+              longest -> copies.stream().allMatch(it -> longest.ancestry().has(it.lastEntry())));
+    }
+
+    private Set<Long> heldBy(Collection<String> ids) {
       Set<Long> held = new TreeSet<>();
-      nodes().forEach(id -> held.addAll(world.numbersOnDisk(id)));
+      ids.forEach(id -> held.addAll(world.numbersOnDisk(id)));
       return held;
     }
 

@@ -1,5 +1,6 @@
 package com.lumendome.tickets.stories;
 
+import com.lumendome.control.history.Generation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.tickets.Denial;
@@ -29,6 +30,7 @@ final class RestoreHistory {
    */
   private record Sale(
       TicketJudge.Admitted ticket,
+      Generation generation,
       int revocationsBefore,
       long number,
       boolean followsAll,
@@ -48,10 +50,10 @@ final class RestoreHistory {
     owed.add(number);
   }
 
-  void sold(TicketJudge.Admitted ticket, List<Long> atOrigin, long number) {
+  void sold(TicketJudge.Admitted ticket, Generation generation, List<Long> atOrigin, long number) {
     List<Long> before = revocationsOf(ticket.ticket().viewer());
     boolean missedOne = before.stream().anyMatch(it -> it != NEVER && !atOrigin.contains(it));
-    sales.add(new Sale(ticket, before.size(), number, atOrigin.containsAll(before), missedOne));
+    sales.add(new Sale(ticket, generation, before.size(), number, atOrigin.containsAll(before), missedOne));
   }
 
   void revoked(String viewer, long number) {
@@ -69,8 +71,14 @@ final class RestoreHistory {
         .containsAll(owed);
   }
 
-  /** Judges a site that has these numbers, by what it says to each ticket. */
-  void checkSite(List<Long> numbers, Function<TicketJudge.Admitted, Optional<Denial.Kind>> site) {
+  /**
+   * Judges a site that has these numbers, by what it says to each ticket. A revocation that a sale
+   * has missed may end its ticket only where nothing can tell which came first: if it came back in
+   * a later generation, or in the format that has no dates.
+   *
+   * @param datedSince the site's generation, if that has dated whatever was handed back to it
+   */
+  void checkSite(List<Long> numbers, Optional<Generation> datedSince, Function<TicketJudge.Admitted, Optional<Denial.Kind>> site) {
     assertThat(numbers).as("a command acts once").doesNotHaveDuplicates();
     for (Sale sale : sales) {
       List<Long> all = revocationsOf(sale.ticket.ticket().viewer());
@@ -80,10 +88,10 @@ final class RestoreHistory {
             .as("a revocation ends every earlier ticket")
             .isPresent();
       } else if (later.isEmpty()
-          && !(mayMerge && sale.missedOne)
+          && !(mayMerge && sale.missedOne && !datedSince.equals(Optional.of(sale.generation)))
           && (numbers.contains(sale.number) || sale.followsAll)) {
         assertThat(site.apply(sale.ticket))
-            .as("a later ticket works")
+            .as("a later ticket works: %s, sold as %d after %s, at %s", sale.ticket.ticket().follows(), sale.number, all, numbers)
             .isNotEqualTo(Optional.of(Denial.Kind.TICKET));
       }
     }

@@ -1,5 +1,6 @@
 package com.lumendome.tickets.stories;
 
+import java.util.function.BooleanSupplier;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Outcome;
@@ -49,6 +50,14 @@ final class SimulatedTickets {
     return sell(viewer, Ticket.Extras.NONE, SimulatedTickets::name);
   }
 
+  /** The same for a sale that has taken its serial, and hears of more before it signs. */
+  Optional<TicketJudge.Admitted> sell(String viewer, Runnable meanwhile) {
+    return sell(viewer, Ticket.Extras.NONE, SimulatedTickets::name, () -> {
+      meanwhile.run();
+      return reads(world.log("o1"));
+    });
+  }
+
   TicketJudge.Admitted sellFor(Showing showing) {
     Ticket.Extras extras =
         new Ticket.Extras("", showing.name(), showing.startMs(), Optional.empty());
@@ -90,6 +99,14 @@ final class SimulatedTickets {
 
   private Optional<TicketJudge.Admitted> sell(
       String viewer, Ticket.Extras extras, BiFunction<Ticket, ControlLog, Ticket> naming) {
+    return sell(viewer, extras, naming, () -> true);
+  }
+
+  private Optional<TicketJudge.Admitted> sell(
+      String viewer,
+      Ticket.Extras extras,
+      BiFunction<Ticket, ControlLog, Ticket> naming,
+      BooleanSupplier goesOn) {
     LogReplica log = world.log("o1");
     if (!reads(log)) {
       return Optional.empty();
@@ -111,7 +128,9 @@ final class SimulatedTickets {
             List.of(),
             extras,
             null);
-    return Optional.of(judge(log).admit(issuer.sign(naming.apply(ticket, log))));
+    return goesOn.getAsBoolean()
+        ? Optional.of(judge(log).admit(issuer.sign(naming.apply(ticket, log))))
+        : Optional.empty();
   }
 
   Outcome revoke(String viewer) {
