@@ -1,6 +1,5 @@
 package com.lumendome.state;
 
-import com.lumendome.state.map.Fences;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.history.MemberDisks;
@@ -9,6 +8,7 @@ import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.state.catalogue.Showings;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.map.Fences;
 import com.lumendome.state.map.MapState;
 import com.lumendome.state.placement.PlacementState;
 import java.util.List;

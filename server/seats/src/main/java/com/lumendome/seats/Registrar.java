@@ -1,15 +1,15 @@
 package com.lumendome.seats;
 
-import java.util.Set;
 import com.lumendome.machine.PeerMachine;
 import com.lumendome.machine.Peers;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One vote on who holds each seat of its group. It saves no seat and never talks to other registrars.
- * The time given with a message must have been read after that message arrived.
+ * One vote on who holds each seat of its group. It saves no seat and never talks to other
+ * registrars. The time given with a message must have been read after that message arrived.
  */
 public final class Registrar implements PeerMachine {
   public static final int DEFAULT_MAX_SEATS = 2_000_000;

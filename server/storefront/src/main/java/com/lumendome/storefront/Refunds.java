@@ -1,6 +1,5 @@
 package com.lumendome.storefront;
 
-import com.lumendome.config.ClusterFile;
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.host.Causes;
@@ -9,7 +8,6 @@ import com.lumendome.state.access.AccessChange;
 import com.lumendome.state.access.RevocationKey;
 import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.tickets.AccessClient;
-import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;

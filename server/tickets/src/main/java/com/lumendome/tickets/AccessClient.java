@@ -1,17 +1,14 @@
 package com.lumendome.tickets;
 
-import java.util.function.Predicate;
-import java.util.function.Function;
-import java.util.Objects;
-import com.lumendome.host.Causes;
-import com.lumendome.control.client.ControlClient;
-import com.lumendome.control.LogUnavailableException;
-import com.lumendome.control.history.Generation;
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteSpec;
+import com.lumendome.control.LogUnavailableException;
+import com.lumendome.control.client.ControlClient;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogPosition;
+import com.lumendome.host.Causes;
 import com.lumendome.keys.TicketKeys;
 import com.lumendome.state.access.KeyLedger;
 import com.lumendome.state.map.KnownMap;
@@ -28,9 +25,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Asks the origins and sites, for the operator, what they have from the control log. */

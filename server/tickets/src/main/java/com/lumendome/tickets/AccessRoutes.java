@@ -1,21 +1,19 @@
 package com.lumendome.tickets;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.Collections;
-import com.lumendome.transport.http.Request;
-import com.lumendome.media.BadInputException;
-import com.lumendome.control.history.Generation;
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.ControlLog;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Generation;
 import com.lumendome.host.Json;
+import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
 import com.lumendome.state.access.AccessState;
 import com.lumendome.state.access.KeyLedger;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,7 +23,8 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What an origin or a site tells the operator's {@link AccessClient}. */
@@ -71,7 +70,7 @@ public final class AccessRoutes {
 
   private final ControlLog log;
   private volatile Function<List<Commit>, List<Integer>> connections =
- commits -> Collections.nCopies(commits.size(), 0);
+      commits -> Collections.nCopies(commits.size(), 0);
   private volatile Function<List<String>, Optional<String>> workLeft = _ -> Optional.empty();
   private volatile Supplier<@Nullable String> signsWith = () -> null;
 
@@ -79,10 +78,7 @@ public final class AccessRoutes {
     this.log = log;
     node.routes()
         .get(SUMMARY_PATH, Access.OPERATOR, _ -> summary(informed, clocks))
-        .post(
-            CONFIRM_PATH,
-            Access.ORIGIN_OR_OPERATOR,
-            this::confirm);
+        .post(CONFIRM_PATH, Access.ORIGIN_OR_OPERATOR, this::confirm);
   }
 
   /**
@@ -98,7 +94,9 @@ public final class AccessRoutes {
             .collect(Collectors.joining(",", "?entries=", ""));
   }
 
-  /** The function ends the connections, and counts each commit's, by which a misspelt name shows. */
+  /**
+   * The function ends the connections, and counts each commit's, by which a misspelt name shows.
+   */
   public void endConnectionsWith(Function<List<Commit>, List<Integer>> ending) {
     connections = ending;
   }
@@ -144,7 +142,8 @@ public final class AccessRoutes {
     List<Integer> ended =
         connections.apply(
             Stream.concat(
-                    Stream.of(commit), numbers.stream().skip(2).map(it -> new Commit(it, List.of())))
+                    Stream.of(commit),
+                    numbers.stream().skip(2).map(it -> new Commit(it, List.of())))
                 .toList());
     Optional<String> left =
         commit.shows.isEmpty() ? Optional.empty() : workLeft.apply(commit.shows);

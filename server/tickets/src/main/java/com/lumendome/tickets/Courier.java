@@ -1,22 +1,21 @@
 package com.lumendome.tickets;
 
-import com.lumendome.host.Background;
-import java.util.ArrayList;
 import com.lumendome.config.Member;
 import com.lumendome.control.history.Ancestry;
+import com.lumendome.host.Background;
 import com.lumendome.tickets.AccessRoutes.Commit;
 import com.lumendome.tickets.AccessRoutes.Confirmation;
 import com.lumendome.transport.client.NodePoll;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,20 +1,16 @@
 package com.lumendome.tickets;
 
-import java.util.stream.LongStream;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import java.lang.reflect.Proxy;
-import com.lumendome.control.replica.SimulatedDisk;
-import com.lumendome.control.replica.LogWorld;
-import com.lumendome.control.ControlView;
-import com.lumendome.control.ControlLog;
-import com.lumendome.control.history.Generation;
-import com.lumendome.control.history.Ancestry;
 import static com.lumendome.control.history.LogPosition.GENERATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.lumendome.config.Role;
+import com.lumendome.control.ControlLog;
+import com.lumendome.control.ControlView;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.history.Generation;
+import com.lumendome.control.replica.LogWorld;
+import com.lumendome.control.replica.SimulatedDisk;
 import com.lumendome.node.Node;
 import com.lumendome.node.TestCluster;
 import com.lumendome.state.MemoryLog;
@@ -24,12 +20,16 @@ import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.Response;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -98,7 +98,8 @@ class AccessClientTest {
       left.start();
       following.start();
 
-      assertThat(new AccessClient(cluster.file, operator).confirm(entry, index, List.of()).inDoubt())
+      assertThat(
+              new AccessClient(cluster.file, operator).confirm(entry, index, List.of()).inDoubt())
           .singleElement()
           .asString()
           .contains("s1", "has parted");
@@ -125,7 +126,14 @@ class AccessClientTest {
     Generation theirs = new Generation(1, 7);
     Summary idle =
         new Summary(
-            true, GENERATION + 9, Map.of(), Set.of(), Instant.now(), "2-00000000", List.of(), theirs);
+            true,
+            GENERATION + 9,
+            Map.of(),
+            Set.of(),
+            Instant.now(),
+            "2-00000000",
+            List.of(),
+            theirs);
     try (TestCluster cluster = new TestCluster(folder);
         OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
       for (String origin : List.of("origin1", "origin2")) {
@@ -145,7 +153,8 @@ class AccessClientTest {
 
   private static Delivery confirm(TestCluster cluster) {
     try (OperatorClient operator = new OperatorClient(cluster.file, WAIT)) {
-      return new AccessClient(cluster.file, operator).confirm(new Ancestry.EntryName(Ancestry.NO_EPOCH, 9), 9, List.of());
+      return new AccessClient(cluster.file, operator)
+          .confirm(new Ancestry.EntryName(Ancestry.NO_EPOCH, 9), 9, List.of());
     }
   }
 }

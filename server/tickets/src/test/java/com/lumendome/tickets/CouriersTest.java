@@ -20,7 +20,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -110,7 +109,9 @@ class CouriersTest {
   private void assertEachHasItsCount() {
     List<Integer> indexes = Stream.iterate(1, it -> it + 1).limit(REVOCATIONS).toList();
     List<Delivery> all =
-        indexes.stream().gather(Gatherers.mapConcurrent(REVOCATIONS, (Integer index) -> confirm(index))).toList();
+        indexes.stream()
+            .gather(Gatherers.mapConcurrent(REVOCATIONS, (Integer index) -> confirm(index)))
+            .toList();
 
     assertThat(all).map(Delivery::connectionsEnded).isEqualTo(indexes);
     assertThat(all).allMatch(it -> it.inDoubt().isEmpty() && it.down().contains("s2"));

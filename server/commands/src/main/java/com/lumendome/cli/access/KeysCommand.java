@@ -1,6 +1,5 @@
 package com.lumendome.cli.access;
 
-import com.lumendome.control.history.Generation;
 import com.lumendome.cli.common.AccessReport;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
@@ -9,6 +8,7 @@ import com.lumendome.config.Member;
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.control.history.Generation;
 import com.lumendome.keys.FirstRegistrars;
 import com.lumendome.keys.KeyMaker;
 import com.lumendome.keys.Keys;

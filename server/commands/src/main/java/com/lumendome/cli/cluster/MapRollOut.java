@@ -1,7 +1,5 @@
 package com.lumendome.cli.cluster;
 
-import com.lumendome.control.wire.LogStanding;
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapBasis;
 import com.lumendome.config.MapChanges;
@@ -10,6 +8,8 @@ import com.lumendome.config.MapInFile;
 import com.lumendome.config.Member;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.client.ControlClient;
+import com.lumendome.control.history.Ancestry;
+import com.lumendome.control.wire.LogStanding;
 import com.lumendome.edge.server.EdgeServer;
 import com.lumendome.keys.KeyMaker;
 import com.lumendome.media.BadInputException;
@@ -210,7 +210,8 @@ final class MapRollOut implements AutoCloseable {
    * once no site goes by the old ones. A machine that starts on an old disk may catch up from any
    * origin or site, so each of those must have the map in its copy of the log.
    */
-  private List<String> confirmDivision(List<String> stopped, StoppedNodes fences) throws InterruptedException {
+  private List<String> confirmDivision(List<String> stopped, StoppedNodes fences)
+      throws InterruptedException {
     MapSurvey machines = awaitMap(running(), committed.firstFor()::contains);
     List<String> problems = new ArrayList<>();
     List<String> behind = new ArrayList<>(machines.idsWhere(map -> !isNext(map)));

@@ -8,7 +8,9 @@ import com.lumendome.state.map.Fences;
 import com.lumendome.transport.client.ClosedPorts;
 import java.util.List;
 
-/** The nodes that the operator takes for stopped. Machines among them are fenced, in case they run. */
+/**
+ * The nodes that the operator takes for stopped. Machines among them are fenced, in case they run.
+ */
 final class StoppedNodes {
   private final ControlClient log;
   private final ClusterFile running;

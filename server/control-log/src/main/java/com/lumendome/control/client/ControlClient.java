@@ -1,14 +1,5 @@
 package com.lumendome.control.client;
 
-import com.lumendome.transport.client.NodePoll;
-import com.lumendome.control.wire.StrayNodes;
-import com.lumendome.control.history.Generation;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Objects;
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ChangeId;
 import com.lumendome.control.ControlView;
@@ -17,20 +8,29 @@ import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.Proposer;
+import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.wire.LogCall;
 import com.lumendome.control.wire.LogCaller;
 import com.lumendome.control.wire.LogStanding;
+import com.lumendome.control.wire.StrayNodes;
 import com.lumendome.host.Causes;
 import com.lumendome.host.Json;
+import com.lumendome.transport.client.NodePoll;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +108,8 @@ public final class ControlClient implements Proposer, AutoCloseable {
 
   private LogStanding standingAfterRead() {
     try {
-      return host.submit(() -> caller.read().thenCompose(at -> standingAt(at, NAMING_TRIES))).join();
+      return host.submit(() -> caller.read().thenCompose(at -> standingAt(at, NAMING_TRIES)))
+          .join();
     } catch (CompletionException e) {
       throw new LogUnavailableException(Causes.describe(e));
     }

@@ -1,12 +1,12 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.SkipKeeper;
-import com.lumendome.control.PartKind;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.Outcome;
+import com.lumendome.control.PartKind;
+import com.lumendome.control.SkipKeeper;
 import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.ControlState;
 import com.lumendome.control.history.LogChange;

@@ -1,11 +1,11 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.wire.StrayNodes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.wire.LogCall;
 import com.lumendome.control.wire.LogHost;
+import com.lumendome.control.wire.StrayNodes;
 import com.lumendome.media.Excerpt;
 import java.util.List;
 import java.util.Map;

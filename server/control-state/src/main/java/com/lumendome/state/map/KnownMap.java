@@ -1,8 +1,8 @@
 package com.lumendome.state.map;
 
-import com.lumendome.control.client.ControlClient;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.MapEdition;
+import com.lumendome.control.client.ControlClient;
 import com.lumendome.control.client.LocalFolders;
 import com.lumendome.keys.Privilege;
 import com.lumendome.media.BadInputException;

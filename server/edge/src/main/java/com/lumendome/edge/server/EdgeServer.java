@@ -1,7 +1,5 @@
 package com.lumendome.edge.server;
 
-import java.util.concurrent.locks.LockSupport;
-import com.lumendome.state.map.Fences;
 import static com.lumendome.edge.server.shows.Answers.await;
 
 import com.lumendome.auction.Allocator;
@@ -47,11 +45,13 @@ import com.lumendome.node.door.FrontDoor;
 import com.lumendome.seats.Voucher;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
+import com.lumendome.state.map.Fences;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.transport.MachineLoop;
 import com.lumendome.transport.client.NodeClient;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,13 +1,13 @@
 package com.lumendome.edge.server;
 
-import java.util.Optional;
-import com.lumendome.state.map.Fences;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.Format;
 import com.lumendome.seats.Voucher;
+import com.lumendome.state.map.Fences;
 import com.lumendome.state.map.MapState;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -116,8 +116,7 @@ class FenceFaultsTest {
 
     /** As {@code map apply} does. It leaves the map unconfirmed if the fence does not close. */
     private void edit(List<String> takenForStopped) {
-      List<String> kept =
-          LogWorld.FOLLOWERS.stream().filter(_ -> random.nextBoolean()).toList();
+      List<String> kept = LogWorld.FOLLOWERS.stream().filter(_ -> random.nextBoolean()).toList();
       ControlLog log = world.log("r1");
       world.finish(log.read());
       int version = MapState.in(log).latest().version() + 1;
@@ -132,7 +131,8 @@ class FenceFaultsTest {
     }
 
     private void restoreWithout(String lost) {
-      Map<String, SimulatedDisk> others = new TreeMap<>(backups.get(random.nextInt(backups.size())));
+      Map<String, SimulatedDisk> others =
+          new TreeMap<>(backups.get(random.nextInt(backups.size())));
       others.remove(lost);
       world.restore(others);
       others.keySet().forEach(world::start);

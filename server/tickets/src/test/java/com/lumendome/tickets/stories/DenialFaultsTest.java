@@ -1,11 +1,10 @@
 package com.lumendome.tickets.stories;
 
-import com.lumendome.control.FormatGate;
-import com.lumendome.control.Format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.ControlView;
+import com.lumendome.control.FormatGate;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Proposer;

@@ -1,29 +1,28 @@
 package com.lumendome.tickets.stories;
 
-import java.util.Collection;
-import com.lumendome.tickets.TicketJudge;
-import java.util.stream.IntStream;
-import java.io.UncheckedIOException;
-import com.lumendome.control.FormatGate;
-import com.lumendome.control.Format;
-import com.lumendome.control.history.LogPosition;
-import com.lumendome.control.history.ControlState;
-import com.lumendome.control.history.Generation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.lumendome.control.ChangeId;
+import com.lumendome.control.Format;
+import com.lumendome.control.FormatGate;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.Tally;
+import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.Generation;
+import com.lumendome.control.history.LogPosition;
 import com.lumendome.control.replica.LogWorld;
 import com.lumendome.control.replica.SimulatedDisk;
 import com.lumendome.control.wire.LogCall;
 import com.lumendome.keys.Keys;
 import com.lumendome.state.access.AccessChange;
 import com.lumendome.tickets.Denial;
+import com.lumendome.tickets.TicketJudge;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -34,6 +33,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -101,12 +101,17 @@ class LogRestoreFaultsTest {
         1);
     history.confirmed(1);
     assertThatThrownBy(() -> history.checkKept(Set.of())).hasMessageContaining("dropped");
-    assertThatThrownBy(() -> history.checkSite(List.of(1L, 1L), Optional.empty(), _ -> Optional.empty()))
+    assertThatThrownBy(
+            () -> history.checkSite(List.of(1L, 1L), Optional.empty(), _ -> Optional.empty()))
         .hasMessageContaining("once");
-    assertThatThrownBy(() -> history.checkSite(List.of(1L), Optional.empty(), _ -> Optional.of(Denial.Kind.TICKET)))
+    assertThatThrownBy(
+            () ->
+                history.checkSite(
+                    List.of(1L), Optional.empty(), _ -> Optional.of(Denial.Kind.TICKET)))
         .hasMessageContaining("works");
     history.revoked("ann", 2);
-    assertThatThrownBy(() -> history.checkSite(List.of(2L), Optional.empty(), _ -> Optional.empty()))
+    assertThatThrownBy(
+            () -> history.checkSite(List.of(2L), Optional.empty(), _ -> Optional.empty()))
         .hasMessageContaining("ends every");
   }
 

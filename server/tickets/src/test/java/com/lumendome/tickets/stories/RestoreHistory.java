@@ -1,8 +1,8 @@
 package com.lumendome.tickets.stories;
 
-import com.lumendome.control.history.Generation;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.history.Generation;
 import com.lumendome.tickets.Denial;
 import com.lumendome.tickets.TicketJudge;
 import java.util.ArrayList;
@@ -53,7 +53,9 @@ final class RestoreHistory {
   void sold(TicketJudge.Admitted ticket, Generation generation, List<Long> atOrigin, long number) {
     List<Long> before = revocationsOf(ticket.ticket().viewer());
     boolean missedOne = before.stream().anyMatch(it -> it != NEVER && !atOrigin.contains(it));
-    sales.add(new Sale(ticket, generation, before.size(), number, atOrigin.containsAll(before), missedOne));
+    sales.add(
+        new Sale(
+            ticket, generation, before.size(), number, atOrigin.containsAll(before), missedOne));
   }
 
   void revoked(String viewer, long number) {
@@ -78,7 +80,10 @@ final class RestoreHistory {
    *
    * @param datedSince the site's generation, if that has dated whatever was handed back to it
    */
-  void checkSite(List<Long> numbers, Optional<Generation> datedSince, Function<TicketJudge.Admitted, Optional<Denial.Kind>> site) {
+  void checkSite(
+      List<Long> numbers,
+      Optional<Generation> datedSince,
+      Function<TicketJudge.Admitted, Optional<Denial.Kind>> site) {
     assertThat(numbers).as("a command acts once").doesNotHaveDuplicates();
     for (Sale sale : sales) {
       List<Long> all = revocationsOf(sale.ticket.ticket().viewer());
@@ -91,7 +96,9 @@ final class RestoreHistory {
           && !(mayMerge && sale.missedOne && !datedSince.equals(Optional.of(sale.generation)))
           && (numbers.contains(sale.number) || sale.followsAll)) {
         assertThat(site.apply(sale.ticket))
-            .as("a later ticket works: %s, sold as %d after %s, at %s", sale.ticket.ticket().follows(), sale.number, all, numbers)
+            .as(
+                "a later ticket works: %s, sold as %d after %s, at %s",
+                sale.ticket.ticket().follows(), sale.number, all, numbers)
             .isNotEqualTo(Optional.of(Denial.Kind.TICKET));
       }
     }

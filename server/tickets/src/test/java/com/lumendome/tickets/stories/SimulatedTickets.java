@@ -1,6 +1,5 @@
 package com.lumendome.tickets.stories;
 
-import java.util.function.BooleanSupplier;
 import com.lumendome.control.ControlLog;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Outcome;
@@ -25,6 +24,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 
 /**
  * Sells, revokes and judges tickets at the nodes of a {@link LogWorld}, with the sites' own judge.
@@ -52,10 +52,14 @@ final class SimulatedTickets {
 
   /** The same for a sale that has taken its serial, and hears of more before it signs. */
   Optional<TicketJudge.Admitted> sell(String viewer, Runnable meanwhile) {
-    return sell(viewer, Ticket.Extras.NONE, SimulatedTickets::name, () -> {
-      meanwhile.run();
-      return reads(world.log("o1"));
-    });
+    return sell(
+        viewer,
+        Ticket.Extras.NONE,
+        SimulatedTickets::name,
+        () -> {
+          meanwhile.run();
+          return reads(world.log("o1"));
+        });
   }
 
   TicketJudge.Admitted sellFor(Showing showing) {
