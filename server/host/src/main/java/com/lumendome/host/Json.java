@@ -1,5 +1,6 @@
 package com.lumendome.host;
 
+import tools.jackson.core.io.DataOutputAsStream;
 import com.lumendome.media.BadInputException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -72,6 +73,15 @@ public final class Json {
     return MAPPER.writeValueAsBytes(value);
   }
 
+  /** Closes the stream. */
+  public static void writeTo(OutputStream out, Object value) throws IOException {
+    try {
+      MAPPER.writeValue(out, value);
+    } catch (JacksonIOException e) {
+      throw e.getCause();
+    }
+  }
+
   /** Skips unknown names, so that an answer from a newer node can be read. */
   public static <T> T read(byte[] json, Class<T> type) {
     return read(json, MAPPER.readerFor(type), type);
@@ -132,13 +142,9 @@ public final class Json {
    */
   public static void save(Object value, DataOutput out) throws IOException {
     DataOutputStream counter = new DataOutputStream(OutputStream.nullOutputStream());
-    MAPPER.writeValue((OutputStream) counter, value);
+    writeTo(counter, value);
     out.writeInt(counter.size());
-    try {
-      MAPPER.writeValue(out, value);
-    } catch (JacksonIOException e) {
-      throw e.getCause();
-    }
+    writeTo(new DataOutputAsStream(out), value);
   }
 
   /** Reads what {@link #save} wrote. */

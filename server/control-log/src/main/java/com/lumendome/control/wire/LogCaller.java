@@ -1,5 +1,7 @@
 package com.lumendome.control.wire;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.ChangeId;
@@ -107,6 +109,7 @@ public final class LogCaller {
     long untilMs = host.nowMs() + withinMs;
     Map<String, String> causes = new TreeMap<>();
     members.forEach(member -> causes.put(member, member + " is silent"));
+    Set<String> working = new HashSet<>();
     new Runnable() {
       @Override
       public void run() {
@@ -122,9 +125,18 @@ public final class LogCaller {
         }
         String member = members.getFirst();
         Collections.rotate(members, -1);
+        // A view can be large, and each repeat would make the member build it again.
+        if (working.add(member) || !call.equals(LogCall.VIEW)) {
+          ask(member, leftMs);
+        }
+        host.after(Math.min(NEXT_TRY_MS, leftMs), this);
+      }
+
+      private void ask(String member, int leftMs) {
         host.ask(member, call, question, leftMs + NEXT_TRY_MS)
             .whenComplete(
                 (given, failure) -> {
+                  working.remove(member);
                   if (failure != null) {
                     causes.put(member, Causes.describe(failure));
                   } else if (!answer.isDone()) {
@@ -132,7 +144,6 @@ public final class LogCaller {
                     answer.complete(given);
                   }
                 });
-        host.after(Math.min(NEXT_TRY_MS, leftMs), this);
       }
     }.run();
   }

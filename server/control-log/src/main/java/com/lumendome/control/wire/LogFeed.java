@@ -24,6 +24,9 @@ public final class LogFeed {
   public static final int HOLD_MS = 1_000;
   private static final int PIECE_BYTES = 1 << 20;
 
+  /** A piece that is lost must not cost the hundreds before it. */
+  private static final int PIECE_TRIES = 3;
+
   private record Held(LogCall.Feed asked, CompletableFuture<FeedPage> answer) {}
 
   private final LogHost host;
@@ -102,7 +105,7 @@ public final class LogFeed {
       return host.aside(into::finish);
     }
     LogCall.Piece next = new LogCall.Piece(page.snapshot().index(), into.length());
-    return host.ask(source, LogCall.PIECE, next, 3 * SILENCE_MS)
+    return fetch(source, next, into.length() == 0 ? 1 : PIECE_TRIES)
         .thenCompose(
             piece ->
                 host.aside(
@@ -111,6 +114,12 @@ public final class LogFeed {
                       return into;
                     }))
         .thenCompose(_ -> fill(source, page, into));
+  }
+
+  private CompletableFuture<byte[]> fetch(String source, LogCall.Piece piece, int tries) {
+    return host.ask(source, LogCall.PIECE, piece, 3 * SILENCE_MS)
+        .exceptionallyCompose(
+            failure -> tries > 1 ? fetch(source, piece, tries - 1) : failedFuture(failure));
   }
 
   /**

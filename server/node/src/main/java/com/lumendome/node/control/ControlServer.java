@@ -1,5 +1,8 @@
 package com.lumendome.node.control;
 
+import java.util.Map;
+import java.io.Closeable;
+import com.lumendome.transport.http.Turns;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.control.ControlLog;
@@ -55,6 +58,13 @@ public final class ControlServer extends ThreadHost {
   private static final int MAP_LOOK_MS = 100;
 
   private final Semaphore room = new Semaphore(MOST_WAITING_BYTES);
+
+  /** Their answers are large: up to 100 MB for a view, and 1.4 MB for a piece of a snapshot. */
+  private final Map<LogCall<?, ?>, Turns> turns =
+      Map.of(
+          LogCall.VIEW, new Turns(4, "views of the control log"),
+          LogCall.PIECE, new Turns(64, "pieces of the snapshot"));
+
   private final Node node;
   private volatile @Nullable ControlView copy;
 
@@ -198,19 +208,41 @@ public final class ControlServer extends ThreadHost {
               if (!call.equals(LogCall.STANDING) && !call.equals(LogCall.REBUILD)) {
                 refuseOlderFormat(request);
               }
-              Q question = Json.read(request.body(), call.question());
-              int bytes = REQUEST_BYTES + request.body().length;
-              if (!room.tryAcquire(bytes)) {
-                throw new HttpError(503, "too many requests wait for the control log");
+              Turns few = turns.get(call);
+              if (few == null) {
+                return Response.json(answer(call, request, handler));
               }
-              after(0, () -> room.release(bytes));
+              Closeable turn = few.take();
               try {
-                return Response.json(
-                    submit(() -> handler.apply(question)).get(ANSWER_S, TimeUnit.SECONDS));
-              } catch (ExecutionException | TimeoutException e) {
-                int status = e.getCause() instanceof BadInputException ? 400 : 503;
-                throw new HttpError(status, Causes.describe(e));
+                request.requireCaller();
+                A answer = answer(call, request, handler);
+                return (call.equals(LogCall.VIEW) ? streamed(answer) : Response.json(answer))
+                    .whenDone(turn);
+              } catch (RuntimeException | InterruptedException e) {
+                turn.close();
+                throw e;
               }
             });
+  }
+
+  private static Response streamed(Object answer) {
+    return Response.stream("application/json", out -> Json.writeTo(out, answer));
+  }
+
+  private <Q, A> A answer(
+      LogCall<Q, A> call, Request request, Function<Q, CompletableFuture<A>> handler)
+      throws InterruptedException {
+    Q question = Json.read(request.body(), call.question());
+    int bytes = REQUEST_BYTES + request.body().length;
+    if (!room.tryAcquire(bytes)) {
+      throw new HttpError(503, "too many requests wait for the control log");
+    }
+    after(0, () -> room.release(bytes));
+    try {
+      return submit(() -> handler.apply(question)).get(ANSWER_S, TimeUnit.SECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      int status = e.getCause() instanceof BadInputException ? 400 : 503;
+      throw new HttpError(status, Causes.describe(e));
+    }
   }
 }
