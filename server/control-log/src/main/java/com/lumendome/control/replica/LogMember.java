@@ -99,7 +99,7 @@ public final class LogMember extends LogReplica {
       String self, LogHost host, LogDisk disk, LogDisk.Found found, List<PartKind<?>> kinds) {
     super(self, host, kinds, new ControlState(kinds, found.history().snapshot()));
     this.disk = disk;
-    storage = new RaftStorage(disk, found.history(), found.term());
+    storage = new RaftStorage(host, disk, found.history(), found.term());
     compactor = new Compactor(host, disk);
     sure = found.sure();
     logExists = !standing().unused();
@@ -296,7 +296,7 @@ public final class LogMember extends LogReplica {
     int mine = attempt;
     long lostMs = leaderLostMs;
     host.after(
-        LEADERLESS_MS,
+        (long) (LEADERLESS_MS * storage.patience.withElections()),
         () -> {
           if (voter != null && mine == attempt && knownLeader == null && lostMs == leaderLostMs) {
             joinAfter(0);

@@ -27,6 +27,9 @@ import java.util.List;
 final class RaftStorage implements RaftStore {
   static final String NO_STATE = "";
 
+  final RaftPatience patience = new RaftPatience();
+
+  private final LogHost host;
   private final LogDisk disk;
   private LogHistory history;
   private int term;
@@ -36,7 +39,8 @@ final class RaftStorage implements RaftStore {
 
   private IOException lastFailure = new IOException("the Raft library has stopped");
 
-  RaftStorage(LogDisk disk, LogHistory history, int term) {
+  RaftStorage(LogHost host, LogDisk disk, LogHistory history, int term) {
+    this.host = host;
     this.disk = disk;
     this.history = history;
     this.term = term;
@@ -153,7 +157,9 @@ final class RaftStorage implements RaftStore {
 
   @Override
   public void flush() throws IOException {
+    long beganMs = host.nowMs();
     write(disk::sync);
+    patience.synced(host.nowMs() - beganMs);
   }
 
   /** The entry that the library stores next replaces them. */

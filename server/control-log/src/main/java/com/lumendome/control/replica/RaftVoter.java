@@ -68,6 +68,8 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   private final Map<Long, CompletableFuture<ControlState.Applied>> proposed = new HashMap<>();
   private final Map<String, Long> reachedMs = new HashMap<>();
   private boolean stopped;
+  private long clockReadMs;
+  private double clockMs;
   private long changesWaitUntilMs = Long.MIN_VALUE;
 
   /** {@code state} is at the snapshot of {@code storage}, or at one of its entries. */
@@ -88,7 +90,9 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     this.state = state;
     generation = state.generation();
     long electionMs = ELECTION_MS + (long) ELECTION_STEP_MS * host.members().indexOf(self);
-    InstantSource fast = () -> Instant.ofEpochMilli(host.nowMs() * SPEED_UP);
+    clockReadMs = host.nowMs();
+    clockMs = (double) clockReadMs * SPEED_UP;
+    InstantSource fast = this::libraryTime;
     node =
         RaftNode.newBuilder()
             .setGroupId(RaftLetter.GROUP)
@@ -111,6 +115,14 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
     node.start();
   }
 
+  /** The library tells a leader's silence by it. */
+  private Instant libraryTime() {
+    long nowMs = host.nowMs();
+    clockMs += (nowMs - clockReadMs) * SPEED_UP / storage.patience.withSilence();
+    clockReadMs = nowMs;
+    return Instant.ofEpochMilli((long) clockMs);
+  }
+
   Generation generation() {
     return generation;
   }
@@ -126,6 +138,7 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   }
 
   void receive(RaftLetter letter) {
+    storage.patience.received(letter, host.nowMs());
     node.handle(letter.message(start));
   }
 
@@ -176,7 +189,10 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
 
   @Override
   public void schedule(Runnable task, long delay, TimeUnit unit) {
-    host.after(unit.toMillis(delay) / SPEED_UP, () -> step(task));
+    long delayMs = unit.toMillis(delay) / SPEED_UP;
+    // Heartbeats keep their pace, since the others may be less patient.
+    double stretch = delayMs >= ELECTION_MS ? storage.patience.withElections() : 1;
+    host.after((long) (delayMs * stretch), () -> step(task));
   }
 
   private void step(Runnable task) {
@@ -223,6 +239,10 @@ final class RaftVoter implements RaftNodeExecutor, Transport, StateMachine {
   @Override
   public void send(RaftEndpoint target, RaftMessage message) {
     RaftLetter letter = RaftLetter.of(message, storage.history(), generation.epoch());
+    if (storage.patience.isHasty(letter, host.nowMs())) {
+      return;
+    }
+    storage.patience.sent(letter, host.nowMs());
     String member = target.getId().toString();
     host.ask(member, LogCall.RAFT, letter, LEADER_SILENCE_MS)
         .thenRun(() -> reachedMs.put(member, host.nowMs()));
