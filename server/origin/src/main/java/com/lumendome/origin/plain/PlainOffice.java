@@ -1,5 +1,6 @@
 package com.lumendome.origin.plain;
 
+import java.util.concurrent.Semaphore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.keys.Ticket;
@@ -56,6 +57,10 @@ public final class PlainOffice {
   private final PlainSender sender;
   private final ByteRoom playlists = new ByteRoom(PLAYLISTS_BYTES, "playlists wait to be read");
 
+  /** Threads are served in order, so a sale would otherwise wait for a whole rush's signatures. */
+  private final Semaphore judging =
+      new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), true);
+
   /** By folder. A rendition that is made again has the same files, so none goes stale. */
   private final Map<String, PlainLadder> ladders = new ConcurrentHashMap<>();
 
@@ -93,7 +98,7 @@ public final class PlainOffice {
   private Response direct(Request request) {
     int camera = request.pathInt("camera");
     TicketJudge judge = judge();
-    TicketJudge.Admitted admitted = admit(judge, request.path("ticket"), camera);
+    TicketJudge.Admitted admitted = admit(judge, request, camera);
     Ticket ticket = admitted.ticket();
     String show = access.log().part(ShowNotes.KIND).ownerOf(ticket.show().toString());
     PlainLadder ladder = ladderOf(request, show);
@@ -144,11 +149,15 @@ public final class PlainOffice {
     return access.judge();
   }
 
-  private static TicketJudge.Admitted admit(TicketJudge judge, String ticket, int camera) {
+  private TicketJudge.Admitted admit(TicketJudge judge, Request request, int camera) {
+    judging.acquireUninterruptibly();
     try {
-      return judge.admit(ticket, camera, false);
+      request.requireCaller();
+      return judge.admit(request.path("ticket"), camera, false);
     } catch (Denial denial) {
       throw denial.overHttp();
+    } finally {
+      judging.release();
     }
   }
 

@@ -66,9 +66,11 @@ final class PlainSender {
       throws IOException {
     for (long left = open.range().length(); left > 0; left -= PIECE_BYTES) {
       int length = (int) Math.min(PIECE_BYTES, left);
+      StorageThreads.Work<ByteBuffer> next = () -> next(open, length);
       try {
         out.send(
-            length, piece -> piece.put(read(request, show, PATIENCE_MS, () -> next(open, length))));
+            length,
+            piece -> piece.put(read(request, show, PATIENCE_MS, out::awaitSocketThread, next)));
       } catch (HttpError afterTheStatusWent) {
         throw new IOException(afterTheStatusWent);
       }
@@ -84,11 +86,12 @@ final class PlainSender {
 
   /** Throws status 503 if the storage fails or is slow. */
   <T> T read(Request request, String show, StorageThreads.Work<T> work) {
-    return read(request, show, STORAGE_WAIT_MS, work);
+    return read(request, show, STORAGE_WAIT_MS, () -> {}, work);
   }
 
-  private <T> T read(Request request, String show, int turnMs, StorageThreads.Work<T> work) {
+  private <T> T read(Request request, String show, int turnMs, Runnable first, StorageThreads.Work<T> work) {
     try (Closeable _ = reads.take(turnMs)) {
+      first.run();
       request.requireCaller();
       return threads.call(show, STORAGE_WAIT_MS, work);
     } catch (IOException e) {

@@ -35,6 +35,7 @@ public final class BodyStream extends OutputStream {
   }
 
   private final Function<ByteBuf, ChannelFuture> writer;
+  private final Channel channel;
   private ChannelFuture previous;
   private int burstBytes = PIECE_BYTES;
   private Pace pace = _ -> {};
@@ -42,6 +43,7 @@ public final class BodyStream extends OutputStream {
 
   /** {@code writer} takes each piece, and gives the write to wait for before the next but one. */
   BodyStream(Channel channel, Function<ByteBuf, ChannelFuture> writer) {
+    this.channel = channel;
     this.writer = writer;
     previous = channel.newSucceededFuture();
   }
@@ -70,6 +72,14 @@ public final class BodyStream extends OutputStream {
     } finally {
       piece.release();
     }
+  }
+
+  /**
+   * Waits until the socket's thread has done all that it was given. Writers who take turns at this
+   * cannot queue up seconds of encryption there, ahead of every other request.
+   */
+  public void awaitSocketThread() {
+    channel.eventLoop().submit(() -> {}).awaitUninterruptibly(STALL_TIMEOUT_S, TimeUnit.SECONDS);
   }
 
   /** For an answer that has the link to itself. */

@@ -55,6 +55,9 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
   private CompletableFuture<?> lastAnswer = CompletableFuture.completedFuture(null);
   private int unanswered;
 
+  /** Of the requests that came while another was unanswered. */
+  private long waitingBytes;
+
   /** What the request that is arriving holds. The first is from its first byte on. */
   private int arrivingBytes = RequestHeads.HEAP_BYTES;
 
@@ -110,14 +113,16 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       ChannelHandlerContext context, FullHttpRequest request, RouteCall call, boolean bounded) {
     boolean withBody = !request.method().equals(HttpMethod.HEAD);
     arrivingBytes = 0;
-    countUnanswered(1);
+    // A player's next request can come a moment before its last answer is counted as written.
+    int bytes = unanswered == 0 || membership.get().isNode(channel) ? 0 : RequestHeads.heapBytesOf(request);
+    countUnanswered(1, bytes);
     lastAnswer =
         lastAnswer
             .thenCompose(
                 _ ->
                     call.start(
                         response -> write(bounded ? withinBounds(response) : response, withBody)))
-            .thenRunAsync(() -> countUnanswered(-1), context.executor());
+            .thenRunAsync(() -> countUnanswered(-1, -bytes), context.executor());
   }
 
   private void arriving(int bodyBytes) {
@@ -125,7 +130,8 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
     account();
   }
 
-  private void countUnanswered(int change) {
+  private void countUnanswered(int change, int bytes) {
+    waitingBytes += bytes;
     unanswered += change;
     account();
     // A client that sends ahead of its answers waits in its own socket, not in our memory.
@@ -134,9 +140,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
 
   /** One read can bring many requests. Nodes send ahead by design, and theirs are small. */
   private void account() {
-    int queued = unanswered < 2 || membership.get().isNode(channel) ? 0 : unanswered;
-    long bytes = arrivingBytes + (long) queued * RequestHeads.HEAP_BYTES;
-    bounds.requests().hold(channel, bytes);
+    bounds.requests().hold(channel, arrivingBytes + waitingBytes);
     bounds.idle().hold(channel, unanswered == 0 ? 1 : 0);
   }
 

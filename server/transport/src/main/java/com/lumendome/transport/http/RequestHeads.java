@@ -1,5 +1,7 @@
 package com.lumendome.transport.http;
 
+import java.util.Map;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
@@ -15,10 +17,24 @@ public final class RequestHeads {
   private static final int LINE_BYTES = 8_192;
   private static final int HEADER_BYTES = 8_192;
 
-  /** Each takes about 130 bytes of heap, however short it is. */
   private static final int HEADER_LINES = 100;
 
+  /** Of heap, however short the line is. */
+  private static final int HEADER_LINE_BYTES = 130;
+
+  /** Of the objects around a request that waits. */
+  private static final int WAITING_BYTES = 2 << 10;
+
   private RequestHeads() {}
+
+  /** What a request takes that has arrived. Its path is kept whole, and in parts. */
+  static int heapBytesOf(FullHttpRequest request) {
+    int bytes = WAITING_BYTES + 2 * request.uri().length() + request.content().readableBytes();
+    for (Map.Entry<String, String> line : request.headers()) {
+      bytes += HEADER_LINE_BYTES + line.getKey().length() + line.getValue().length();
+    }
+    return bytes;
+  }
 
   /** {@code begun} runs on the channel's thread, at the first line of each request. */
   public static HttpServerCodec codec(Runnable begun) {
