@@ -1,5 +1,9 @@
 package com.lumendome.node;
 
+import com.lumendome.transport.http.Turns;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import io.netty.channel.Channel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -91,6 +95,56 @@ class PortBoundsTest {
     }
 
     await().atMost(WAIT).until(() -> refused() >= 4);
+  }
+
+  @Test
+  void thousandsWhoseNextRequestComesEarlyAreNotCutOff() throws IOException {
+    start();
+    PortBounds bounds = new PortBounds(Channel::close);
+    List<EmbeddedChannel> players = Stream.generate(EmbeddedChannel::new).limit(5_000).toList();
+    String request = "GET /held?" + "x".repeat(700) + " HTTP/1.1\r\nHost: x\r\n\r\n";
+    for (EmbeddedChannel player : players) {
+      HttpConnection.install(player.pipeline(), node.routes(), node::membership, bounds);
+      player.writeInbound(Unpooled.copiedBuffer(request + request, US_ASCII));
+    }
+
+    assertThat(players.stream().filter(it -> !it.isOpen()).count()).isZero();
+  }
+
+  @Test
+  void largeRequestsAreRefusedWhileOthersAreWorkedOn() throws IOException {
+    startPlain();
+    AtomicInteger begun = new AtomicInteger();
+    node.routes()
+        .post("/held", Access.OPERATOR, _ -> Response.text(begun.incrementAndGet() + gate.join()));
+    String request =
+        "POST /held HTTP/1.1\r\n%scontent-length: %s\r\n\r\n%s"
+            .formatted(credential(), 1 << 20, "x".repeat(1 << 20));
+    for (int i = 0; i < PortBounds.REQUEST_BYTES >> 20; i++) {
+      send(request);
+      int sent = i + 1;
+      await().pollDelay(Duration.ZERO).atMost(WAIT).until(() -> begun.get() == sent);
+    }
+
+    assertThat(status(send(request))).isEqualTo("503");
+    assertThat(status(send(HEALTH + credential() + "\r\n"))).isEqualTo("200");
+    gate.complete("");
+    await().atMost(WAIT).until(() -> status(send(request)).equals("200"));
+  }
+
+  @Test
+  void aTurnIsHeldUntilItsAnswerIsWrittenAndNotByAFailure() throws IOException {
+    startPlain();
+    byte[] large = new byte[32 << 20];
+    Turns one = new Turns(1, "fetches");
+    node.routes()
+        .get("/{n}", Access.PUBLIC, one.around(r -> Response.bytes("a/b", r.pathInt("n") > 0 ? large : new byte[0])));
+
+    assertThat(status(send("GET /bad HTTP/1.1\r\n\r\n"))).isEqualTo("400");
+    assertThat(status(send("GET /1 HTTP/1.1\r\n\r\n"))).isEqualTo("200");
+    assertThat(status(send("GET /0 HTTP/1.1\r\n\r\n"))).isEqualTo("503");
+    hangUp();
+    assertThat(status(send("GET /0 HTTP/1.1\r\n\r\n"))).isEqualTo("200");
   }
 
   @Test

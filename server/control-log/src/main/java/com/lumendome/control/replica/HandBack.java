@@ -1,5 +1,6 @@
 package com.lumendome.control.replica;
 
+import com.lumendome.control.history.Generation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.DenialHolder;
@@ -58,11 +59,13 @@ record HandBack(String self, List<PartKind<?>> kinds, LogCaller caller, LogFeed 
         .thenCompose(
             history -> {
               ControlState log = ControlState.after(kinds, history);
+              // Only this is kept of it, since a node has room for two large states and no third.
+              Generation generation = log.generation();
               return log.ancestry().mayReplace(parted.lastEntry())
                   ? completedFuture(history)
                   : propose(parted, log)
                       .thenCompose(_ -> update(history))
-                      .thenApply(later -> ifOfSameGeneration(later, log));
+                      .thenApply(later -> ifOfSameGeneration(later, generation));
             });
   }
 
@@ -90,8 +93,8 @@ record HandBack(String self, List<PartKind<?>> kinds, LogCaller caller, LogFeed 
   }
 
   /** Another generation may have begun from a restored disk, without what was just proposed. */
-  private LogHistory ifOfSameGeneration(LogHistory later, ControlState log) {
-    if (!new ControlState(kinds, later.snapshot()).generation().isSameAs(log.generation())) {
+  private LogHistory ifOfSameGeneration(LogHistory later, Generation generation) {
+    if (!new ControlState(kinds, later.snapshot()).generation().isSameAs(generation)) {
       throw new LogUnavailableException("the log was rebuilt meanwhile");
     }
     return later;

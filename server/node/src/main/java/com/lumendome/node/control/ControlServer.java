@@ -1,5 +1,6 @@
 package com.lumendome.node.control;
 
+import com.lumendome.transport.http.Routes;
 import java.util.Map;
 import java.io.Closeable;
 import com.lumendome.transport.http.Turns;
@@ -200,33 +201,18 @@ public final class ControlServer extends ThreadHost {
 
   @Override
   public <Q, A> void serve(LogCall<Q, A> call, Function<Q, CompletableFuture<A>> handler) {
-    node.routes()
-        .post(
-            call.path(),
-            call.access(),
-            request -> {
-              if (!call.equals(LogCall.STANDING) && !call.equals(LogCall.REBUILD)) {
-                refuseOlderFormat(request);
-              }
-              Turns few = turns.get(call);
-              if (few == null) {
-                return Response.json(answer(call, request, handler));
-              }
-              Closeable turn = few.take();
-              try {
-                request.requireCaller();
-                A answer = answer(call, request, handler);
-                return (call.equals(LogCall.VIEW) ? streamed(answer) : Response.json(answer))
-                    .whenDone(turn);
-              } catch (RuntimeException | InterruptedException e) {
-                turn.close();
-                throw e;
-              }
-            });
-  }
-
-  private static Response streamed(Object answer) {
-    return Response.stream("application/json", out -> Json.writeTo(out, answer));
+    Routes.Handler answering =
+        request -> {
+          if (!call.equals(LogCall.STANDING) && !call.equals(LogCall.REBUILD)) {
+            refuseOlderFormat(request);
+          }
+          A answer = answer(call, request, handler);
+          return call.equals(LogCall.VIEW)
+              ? Response.stream("application/json", out -> Json.writeTo(out, answer))
+              : Response.json(answer);
+        };
+    Turns few = turns.get(call);
+    node.routes().post(call.path(), call.access(), few == null ? answering : few.around(answering));
   }
 
   private <Q, A> A answer(

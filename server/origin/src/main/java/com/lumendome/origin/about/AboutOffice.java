@@ -1,5 +1,6 @@
 package com.lumendome.origin.about;
 
+import com.lumendome.transport.http.Turns;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
@@ -40,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AboutOffice {
   private static final int STORAGE_WAIT_MS = 8_000;
+
+  /** Each is on the heap, and takes up to {@link AboutFolder#MAX_FILE_BYTES}. */
+  private static final int FILES_AT_ONCE = 64;
 
   /**
    * A show's notes, for a storefront.
@@ -93,7 +97,7 @@ public final class AboutOffice {
     String file = AboutFetch.path("{show}", "{file}");
     node.routes()
         .get("/v1/shows/{show}/about", Access.TICKETS, this::describe)
-        .get(file, Access.NODE_OR_TICKETS, this::give)
+        .get(file, Access.NODE_OR_TICKETS, new Turns(FILES_AT_ONCE, "fetches of notes").around(this::give))
         .post(file, Access.OPERATOR, this::take);
     ScheduledExecutorService timer = Background.timer("show-notes");
     node.own(timer::shutdownNow);

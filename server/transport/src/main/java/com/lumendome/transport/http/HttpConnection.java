@@ -113,8 +113,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
       ChannelHandlerContext context, FullHttpRequest request, RouteCall call, boolean bounded) {
     boolean withBody = !request.method().equals(HttpMethod.HEAD);
     arrivingBytes = 0;
-    // A player's next request can come a moment before its last answer is counted as written.
-    int bytes = unanswered == 0 || membership.get().isNode(channel) ? 0 : RequestHeads.heapBytesOf(request);
+    int bytes = heldWhileWaiting(request);
     countUnanswered(1, bytes);
     lastAnswer =
         lastAnswer
@@ -123,6 +122,14 @@ public final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRe
                     call.start(
                         response -> write(bounded ? withinBounds(response) : response, withBody)))
             .thenRunAsync(() -> countUnanswered(-1, -bytes), context.executor());
+  }
+
+  /** A player's next request can come a moment before its last answer is counted as written. */
+  private int heldWhileWaiting(FullHttpRequest request) {
+    if (unanswered == 0 || membership.get().isNode(channel)) {
+      return 0;
+    }
+    return unanswered == 1 ? RequestHeads.heapBytesOf(request) : RequestHeads.HEAP_BYTES;
   }
 
   private void arriving(int bodyBytes) {

@@ -29,4 +29,18 @@ public final class Turns {
     }
     return free::release;
   }
+
+  /** The same handler, whose requests each hold a turn until their answer has been written. */
+  public Routes.Handler around(Routes.Handler handler) {
+    return request -> {
+      Closeable turn = take();
+      try {
+        request.requireCaller();
+        return handler.handle(request).whenDone(turn);
+      } catch (Exception e) {
+        turn.close();
+        throw e;
+      }
+    };
+  }
 }
