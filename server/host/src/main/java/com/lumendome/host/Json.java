@@ -1,6 +1,5 @@
 package com.lumendome.host;
 
-import tools.jackson.core.io.DataOutputAsStream;
 import com.lumendome.media.BadInputException;
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -17,6 +16,7 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 import tools.jackson.core.exc.JacksonIOException;
+import tools.jackson.core.io.DataOutputAsStream;
 import tools.jackson.databind.DeserializationContext;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;

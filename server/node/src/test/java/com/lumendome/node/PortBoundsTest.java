@@ -1,9 +1,5 @@
 package com.lumendome.node;
 
-import com.lumendome.transport.http.Turns;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Stream;
-import io.netty.channel.Channel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -14,6 +10,7 @@ import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpConnection;
 import com.lumendome.transport.http.RequestHeads;
 import com.lumendome.transport.http.Response;
+import com.lumendome.transport.http.Turns;
 import com.lumendome.transport.peers.ClusterPort;
 import com.lumendome.transport.peers.Network;
 import com.lumendome.transport.peers.PeerLane;
@@ -21,6 +18,7 @@ import com.lumendome.transport.peers.PortBounds;
 import com.lumendome.transport.peers.SocketPeers;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,6 +28,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,7 +138,10 @@ class PortBoundsTest {
     byte[] large = new byte[32 << 20];
     Turns one = new Turns(1, "fetches");
     node.routes()
-        .get("/{n}", Access.PUBLIC, one.around(r -> Response.bytes("a/b", r.pathInt("n") > 0 ? large : new byte[0])));
+        .get(
+            "/{n}",
+            Access.PUBLIC,
+            one.around(r -> Response.bytes("a/b", r.pathInt("n") > 0 ? large : new byte[0])));
 
     assertThat(status(send("GET /bad HTTP/1.1\r\n\r\n"))).isEqualTo("400");
     assertThat(status(send("GET /1 HTTP/1.1\r\n\r\n"))).isEqualTo("200");

@@ -1,6 +1,5 @@
 package com.lumendome.control.replica;
 
-import com.lumendome.control.history.Generation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.DenialHolder;
@@ -11,6 +10,7 @@ import com.lumendome.control.LostChanges;
 import com.lumendome.control.Outcome;
 import com.lumendome.control.PartKind;
 import com.lumendome.control.history.ControlState;
+import com.lumendome.control.history.Generation;
 import com.lumendome.control.history.LogHistory;
 import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.control.wire.LogCaller;

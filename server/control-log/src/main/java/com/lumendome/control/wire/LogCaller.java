@@ -1,7 +1,5 @@
 package com.lumendome.control.wire;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.lumendome.control.ChangeId;
@@ -16,8 +14,10 @@ import com.lumendome.control.history.LogSnapshot;
 import com.lumendome.host.Causes;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -1,14 +1,13 @@
 package com.lumendome.control.replica;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.Outcome;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Members whose syncs take longer than a usual election, in virtual time. */
 class SlowMembersTest {

@@ -1,9 +1,5 @@
 package com.lumendome.node.control;
 
-import com.lumendome.transport.http.Routes;
-import java.util.Map;
-import java.io.Closeable;
-import com.lumendome.transport.http.Turns;
 import com.lumendome.config.Member;
 import com.lumendome.config.Role;
 import com.lumendome.control.ControlLog;
@@ -30,10 +26,13 @@ import com.lumendome.state.map.MapState;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
+import com.lumendome.transport.http.Routes;
+import com.lumendome.transport.http.Turns;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

@@ -1,6 +1,5 @@
 package com.lumendome.origin.about;
 
-import com.lumendome.transport.http.Turns;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.Format;
 import com.lumendome.control.LogUnavailableException;
@@ -24,6 +23,7 @@ import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
+import com.lumendome.transport.http.Turns;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -97,7 +97,10 @@ public final class AboutOffice {
     String file = AboutFetch.path("{show}", "{file}");
     node.routes()
         .get("/v1/shows/{show}/about", Access.TICKETS, this::describe)
-        .get(file, Access.NODE_OR_TICKETS, new Turns(FILES_AT_ONCE, "fetches of notes").around(this::give))
+        .get(
+            file,
+            Access.NODE_OR_TICKETS,
+            new Turns(FILES_AT_ONCE, "fetches of notes").around(this::give))
         .post(file, Access.OPERATOR, this::take);
     ScheduledExecutorService timer = Background.timer("show-notes");
     node.own(timer::shutdownNow);

@@ -89,7 +89,8 @@ final class PlainSender {
     return read(request, show, STORAGE_WAIT_MS, () -> {}, work);
   }
 
-  private <T> T read(Request request, String show, int turnMs, Runnable first, StorageThreads.Work<T> work) {
+  private <T> T read(
+      Request request, String show, int turnMs, Runnable first, StorageThreads.Work<T> work) {
     try (Closeable _ = reads.take(turnMs)) {
       first.run();
       request.requireCaller();

@@ -1,13 +1,13 @@
 package com.lumendome.transport.http;
 
-import java.util.Map;
-import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import java.util.Map;
 
 /** The limits on a request's line and headers, on the cluster port and the viewers' alike. */
 public final class RequestHeads {
