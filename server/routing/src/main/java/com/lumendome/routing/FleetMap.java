@@ -120,6 +120,13 @@ public final class FleetMap {
                 _ -> true));
   }
 
+  /** Those to which it sends its viewers. */
+  List<String> neighborsOf(String site) {
+    Entry entry = sites.get(site);
+    return entry == null ? List.of() : entry.neighbors;
+  }
+
+  /** Its neighbors, and those whose neighbor it is. */
   Set<String> beside(String site) {
     return beside.getOrDefault(site, Set.of());
   }

@@ -63,11 +63,11 @@ public record RollOutPlan(
     return waves;
   }
 
-  /** Those that do the node's work while it is down: its neighbors, or the rest of its group. */
+  /** Those that do the node's work while it is down: the neighbors that it lists, or its group. */
   public List<String> standIns(String node) {
     List<List<String>> groups =
         Stream.of(registrars, stores, List.of(origins)).flatMap(List::stream).toList();
-    return Stream.concat(groupOf(node, groups).stream(), fleet.beside(node).stream())
+    return Stream.concat(groupOf(node, groups).stream(), fleet.neighborsOf(node).stream())
         .filter(other -> !other.equals(node))
         .toList();
   }
@@ -80,7 +80,10 @@ public record RollOutPlan(
     record Wave(List<String> nodes, Set<String> busy) {}
     List<Wave> waves = new ArrayList<>();
     for (String node : nodes) {
-      List<String> needed = Stream.concat(Stream.of(node), standIns(node).stream()).toList();
+      List<String> needed =
+          Stream.of(List.of(node), standIns(node), fleet.beside(node))
+              .flatMap(Collection::stream)
+              .toList();
       Wave wave =
           waves.stream()
               .filter(it -> it.nodes.size() < most && Collections.disjoint(it.busy, needed))

@@ -55,6 +55,13 @@ class RollOutPlanTest {
   }
 
   @Test
+  void aSiteThatOnlyListsAnotherDoesNotStandInForIt() {
+    RollOutPlan plan = fleet(3, site -> IntStream.of(site == 0 ? 1 : 0));
+
+    assertThat(plan.standIns("s0")).containsExactly("s1");
+  }
+
+  @Test
   void namedNodesKeepTheOrderOfTheirKinds() {
     assertThat(fleet(2, site -> IntStream.of(1 - site)).waves(List.of("o1", "s1", "t2", "t1"), 9))
         .containsExactly(List.of("o1"), List.of("s1"), List.of("t2"), List.of("t1"));

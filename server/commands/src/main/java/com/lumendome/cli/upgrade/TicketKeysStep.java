@@ -10,9 +10,9 @@ import com.lumendome.state.access.AccessState;
 import com.lumendome.tickets.AccessClient;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -28,16 +28,16 @@ final class TicketKeysStep implements UpgradeStep {
       return;
     }
     Tickets held = held(upgrade);
-    Map<String, String> keyByHolder = new TreeMap<>();
+    Map<String, String> keyByHolder = new LinkedHashMap<>();
+    new AccessClient(upgrade.cluster(), upgrade.nodes())
+        .survey()
+        .signing()
+        .forEach((origin, key) -> keyByHolder.put(origin + " signs with", key));
     for (NodeStatus node : upgrade.statuses()) {
       Optional.ofNullable(node.keys())
           .map(KeysInUse::ticketKey)
           .ifPresent(key -> keyByHolder.put(node.id() + " has", key));
     }
-    new AccessClient(upgrade.cluster(), upgrade.nodes())
-        .survey()
-        .signing()
-        .forEach((origin, key) -> keyByHolder.put(origin + " signs with", key));
     laterKey(log, held).ifPresent(key -> keyByHolder.put("The control log knows", key));
     for (Map.Entry<String, String> holder : keyByHolder.entrySet()) {
       if (!held.hasKey(holder.getValue())) {
