@@ -119,6 +119,23 @@ class CorrectionsIT {
     assertThat(club.lumen(0, "about", "encore")).contains("captions: none");
   }
 
+  @Test
+  void aCorrectionThatBreaksOffAtItsTwinSellsNothingUntilItIsRepeated() throws IOException {
+    start();
+    String whole = publish("encore", film);
+    Path pack = folder.resolve("shows", publish("encore", film, "--codec=av1"), "9/5.pack");
+    Path aside = Files.move(pack, folder.resolve("aside"));
+
+    club.lumen(3, "publish", "encore", "--from=encore", CUT);
+
+    assertThat(claims()).contains(whole);
+    soon(() -> assertThat(club.lumen(0, "shows")).contains("Repeat the correction"));
+    Files.move(aside, pack);
+    String cut = publish("encore", "--from=encore", CUT);
+    assertThat(claims()).contains(cut, "twin");
+    assertThat(club.lumen(0, "about", "encore")).contains("0:00:08");
+  }
+
   private void start() throws IOException {
     club.start(NODES);
     soon(() -> assertThat(club.lumen(0, "shows")).doesNotContain("no origin reaches"));

@@ -67,7 +67,7 @@ final class Publication implements AutoCloseable {
   private final ClusterFile cluster;
   private final Consumer<String> notes;
   private final Optional<Clients> clients;
-  private boolean committed;
+  private List<ShowEntry> committed = List.of();
 
   /** Set once a running cluster's log has not answered, which is not waited for again. */
   private @Nullable String logFailure;
@@ -186,7 +186,7 @@ final class Publication implements AutoCloseable {
     addThumbnails(stored, draft);
     new AboutFolder(stored).publish(draft);
     commit(storage, copy);
-    if (committed && !draft.about().equals(About.NONE)) {
+    if (!committed.isEmpty() && !draft.about().equals(About.NONE)) {
       var _ = ShowNotes.offer(clients.orElseThrow().log, copy.id(), draft.about()).join();
     }
   }
@@ -326,7 +326,7 @@ final class Publication implements AutoCloseable {
     if (!show.sellable() || !show.copies().contains(copy.date())) {
       throw new IOException("the show was unpublished meanwhile; publish it again if you want it");
     }
-    committed = true;
+    committed = done.entries();
     AccessClient nodes = new AccessClient(cluster, up.origins.client());
     if (!show.withdrawn().isEmpty() || !show.withdrawnStamps().isEmpty()) {
       // Until they have the change, sites refuse its earlier tickets.
@@ -366,8 +366,8 @@ final class Publication implements AutoCloseable {
     notes.accept(note);
   }
 
-  /** Whether a show has been put on sale. */
-  boolean isCommitted() {
+  /** The shows that have been put on sale. */
+  List<ShowEntry> committed() {
     return committed;
   }
 

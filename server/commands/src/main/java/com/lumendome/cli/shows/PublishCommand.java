@@ -1,5 +1,6 @@
 package com.lumendome.cli.shows;
 
+import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -166,7 +167,10 @@ public final class PublishCommand implements Callable<Integer> {
                     ? correct(correction.from, cluster, storage, publication)
                     : make(cluster, storage, publication);
       }
-      mirrored = publication.isCommitted() && followMirror(cluster, copy.id());
+      mirrored = !publication.committed().isEmpty();
+      for (ShowEntry show : publication.committed()) {
+        mirrored &= followMirror(cluster, show.id());
+      }
       spec.commandLine().getOut().println(copy.id());
     }
     if (joined != null) {
@@ -251,18 +255,19 @@ public final class PublishCommand implements Callable<Integer> {
     List<Copy> made = new ArrayList<>();
     for (Correction maker : makers) {
       Av1Rule rule = made.isEmpty() ? rule(maker, storage, publication) : Av1Rule.NEVER;
-      made.add(
+      Copy copy =
           storage instanceof S3Storage store
               ? correctInBucket(maker, rule, cluster, store, publication)
-              : write(maker, (FolderStorage) storage, rule));
+              : write(maker, (FolderStorage) storage, rule);
+      Recipe recipe = maker.describe();
+      if (made.isEmpty() && !recipe.from().equals(copy.id())) {
+        new StoredCopy(storage, copy.folder()).writeRecipe(recipe);
+        copy = copy.madeBy(recipe);
+      }
+      made.add(copy);
     }
     Copy copy = made.getFirst();
     StoredCopy stored = new StoredCopy(storage, copy.folder());
-    Recipe recipe = makers.getFirst().describe();
-    if (!recipe.from().equals(copy.id())) {
-      stored.writeRecipe(recipe);
-      made.set(0, copy.madeBy(recipe));
-    }
     AboutDraft own = new AboutDraft();
     if (rendition != null) {
       FolderStorage shelf =

@@ -90,7 +90,9 @@ public record Lineage(ShowCatalogue catalogue) {
    */
   ShowEntry withPossibleSources(ShowEntry show) {
     Stream<ShowEntry> earlier =
-        catalogue.versions(show.title()).stream().dropWhile(it -> !it.id().equals(show.id()));
+        catalogue.versions(show.title()).stream()
+            // Unpublishing may have given one a later date.
+            .filter(it -> it.unpublished() || ShowEntry.NEWEST_FIRST.compare(it, show) > 0);
     return show.film() == null
         ? show
         : show.madeBy(

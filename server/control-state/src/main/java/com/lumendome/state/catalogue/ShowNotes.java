@@ -1,5 +1,7 @@
 package com.lumendome.state.catalogue;
 
+import java.util.List;
+import java.util.stream.Collectors;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Format;
@@ -75,13 +77,15 @@ public final class ShowNotes implements ControlPart {
 
   /** Replaces what the edit sets, in every encoding of the show's film. */
   void share(String show, About edit) {
-    state.part(ShowCatalogue.KIND).version(show).stream()
-        .flatMap(version -> version.sellable().stream())
-        .forEach(it -> replace(it.id(), edit));
+    replace(state.part(ShowCatalogue.KIND).version(show).orElseThrow().sellable(), edit);
   }
 
-  private void replace(String show, About edit) {
-    shows.put(show, edit.over(shows.getOrDefault(show, About.NONE)));
+  /** In all or none, since one may have no room for another language. */
+  private void replace(List<ShowEntry> all, About edit) {
+    shows.putAll(
+        all.stream()
+            .map(ShowEntry::id)
+            .collect(Collectors.toMap(id -> id, id -> edit.over(shows.getOrDefault(id, About.NONE)))));
   }
 
   @Override
@@ -104,7 +108,7 @@ public final class ShowNotes implements ControlPart {
     } else if (shares) {
       share(show.id(), change.about);
     } else {
-      replace(show.id(), change.about);
+      replace(List.of(show), change.about);
     }
     return new byte[0];
   }

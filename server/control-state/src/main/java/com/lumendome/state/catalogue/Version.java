@@ -31,7 +31,7 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
 
   /** The AV1 show that a ticket also admits to. */
   public Optional<ShowEntry> twin() {
-    return inAv1().filter(ShowEntry::sellable).findFirst();
+    return twins().filter(ShowEntry::sellable).findFirst();
   }
 
   /** Those of its encodings that are on sale. */
@@ -44,7 +44,7 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
    * sold alone before. No id counts for two versions.
    */
   public List<String> soldUnder() {
-    return ids(inAv1().filter(it -> of(it, encodings).show.equals(show)));
+    return ids(twins().filter(it -> of(it, encodings).show.equals(show)));
   }
 
   /**
@@ -53,14 +53,14 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
    */
   public List<String> toRevoke(String namedId) {
     boolean shared = encodings.stream().filter(it -> it.isIn(VideoCodec.H264)).count() > 1;
-    return ids(inAv1().filter(it -> !shared || it.id().equals(namedId)));
+    return ids(twins().filter(it -> !shared || it.id().equals(namedId)));
   }
 
   private List<String> ids(Stream<ShowEntry> twins) {
     return Stream.concat(Stream.of(show), twins).map(ShowEntry::id).distinct().toList();
   }
 
-  private Stream<ShowEntry> inAv1() {
-    return encodings.stream().filter(it -> it.isIn(VideoCodec.AV1) && !it.equals(show));
+  private Stream<ShowEntry> twins() {
+    return encodings.stream().filter(it -> it.isIn(VideoCodec.AV1) && show.isIn(VideoCodec.H264));
   }
 }

@@ -35,6 +35,15 @@ class VersionTest {
   }
 
   @Test
+  void twoEncodingsInAv1AreNoTwins() {
+    sell(OLD, "film", VideoCodec.AV1, 60);
+    sell(NEW, "film", VideoCodec.AV1, 60);
+
+    assertThat(catalogue().twinOf(catalogue().listing(NEW))).isEmpty();
+    assertThat(client().toRevoke(OLD)).containsExactly(OLD);
+  }
+
+  @Test
   void anIdThatNobodyPublishedIsNoVersion() {
     sell(OLD, "film", VideoCodec.H264, 60);
 

@@ -1,5 +1,6 @@
 package com.lumendome.origin.storage;
 
+import org.jspecify.annotations.Nullable;
 import com.lumendome.host.Causes;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.storage.FolderStorage.Show;
@@ -117,13 +118,21 @@ public final class ShowList {
                       reading.title().isEmpty() ? show.title() : reading.title(),
                       folder,
                       reading.date(),
-                      stored.obstacle(folder).orElse(reading.damage()),
+                      stored.obstacle(folder).orElse(damageOf(folder, reading, show)),
                       whole,
                       whole
                           && !show.sellable()
                           && (show.unpublished() || !stored.isRequested(folder))));
             });
     return unfinished;
+  }
+
+  /** To keep a correction that was refused or broke off would lose its twin, or later changes. */
+  private @Nullable String damageOf(String folder, Reading reading, ShowEntry show) {
+    Copy whole = reading.whole();
+    return whole != null && whole.recipe() != null && !show.isKnown() && !stored.isRequested(folder)
+        ? UnfinishedShow.UNCOMMITTED
+        : reading.damage();
   }
 
   private HttpError lack(ShowEntry show, String idOrTitle) {

@@ -35,6 +35,9 @@ public record UnfinishedShow(
   /** The damage of a correction whose request would undo a later change. */
   public static final String OUTDATED = "its source or its notes have changed since it was made";
 
+  /** The damage of a correction that was refused or interrupted, or is still at work. */
+  public static final String UNCOMMITTED = "its correction has not been committed";
+
   /** The damage of a show that stays on sale. */
   public static final String LACKS_SHARP_TILES =
       "it lacks some sharp tiles, and plays without them";
@@ -58,7 +61,7 @@ public record UnfinishedShow(
       return "in %s, where %s. Publish that, or lock out devices that lack AV1 with '%s --av1-only'"
           .formatted(place, damage, keep);
     }
-    if (OUTDATED.equals(damage)) {
+    if (OUTDATED.equals(damage) || UNCOMMITTED.equals(damage)) {
       return "kept off sale in %s, since %s. Repeat the correction while the cluster runs, or unpublish this id"
           .formatted(place, damage);
     }
