@@ -1,5 +1,6 @@
 package com.lumendome.state.catalogue;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
@@ -92,6 +93,11 @@ public sealed interface CatalogueChange {
           withoutTwin == null ? null : rule,
           otherSources,
           recipe);
+    }
+
+    Copy alsoOf(List<String> sources) {
+      List<String> all = Stream.concat(otherSources.stream(), sources.stream()).toList();
+      return new Copy(id, title, seconds, byteScale, date, folder, film, withoutTwin, all, recipe);
     }
 
     public Copy madeBy(Recipe made) {

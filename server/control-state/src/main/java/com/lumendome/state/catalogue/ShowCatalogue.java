@@ -210,11 +210,16 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
 
   /** A correction that is on sale already undoes nothing. */
   private Optional<String> breach(Premise premise, Copy copy) {
-    return isOnSale(copy.id(), copy.title()) ? Optional.empty() : premise.breach(state);
+    return isOnSale(copy) ? Optional.empty() : premise.breach(state);
   }
 
-  private boolean isOnSale(String id, String title) {
-    return onSale(title).filter(listing(id)::isOfSameFilm).isPresent();
+  private boolean isOnSale(Copy copy) {
+    return sells(copy.title(), withEveryFilm(listing(copy.id()), copy));
+  }
+
+  /** Whether the title sells this show, or another encoding of its film. */
+  boolean sells(String title, ShowEntry show) {
+    return onSale(title).filter(show::isOfSameFilm).isPresent();
   }
 
   /** Whether this copy's commit, which gives {@code next}, would break its {@link Av1Rule}. */
@@ -316,12 +321,16 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
   private boolean takesOver(Copy copy) {
     Recipe recipe = copy.recipe();
     return recipe != null
-        && isOnSale(recipe.from(), copy.title())
-        && !isOnSale(copy.id(), copy.title());
+        && sells(copy.title(), listing(recipe.from()))
+        && !isOnSale(copy);
   }
 
   private List<ShowEntry> correct(Correct correct) {
-    Copy first = correct.copies().getFirst();
+    List<Copy> twins = correct.copies().subList(1, correct.copies().size());
+    // Other corrections may have given the same twin, whose film and notes it then has.
+    Copy first =
+        correct.copies().getFirst()
+            .alsoOf(twins.stream().flatMap(it -> listing(it.id()).sources().stream()).toList());
     Optional<String> breach = breach(correct.premise(), first);
     if (breach.isPresent()) {
       throw new BadInputException(
@@ -337,7 +346,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
       notes().share(sold.id(), correct.notes().shared());
     }
     notes().fill(sold.id(), correct.notes());
-    for (Copy twin : correct.copies().subList(1, correct.copies().size())) {
+    for (Copy twin : twins) {
       admit(withEveryFilm(publish(twin, correct.inBucket()), twin), twin);
     }
     return correct.copies().stream().map(it -> listing(it.id())).toList();

@@ -99,7 +99,7 @@ public final class ShowNotes implements ControlPart {
     boolean shares = state.has(Format.OF_0_8);
     if (shares
         && Boolean.TRUE.equals(change.byTitle)
-        && catalogue.onSale(show.title()).filter(show::isOfSameFilm).isEmpty()) {
+        && !catalogue.sells(show.title(), show)) {
       throw new BadInputException(
           "nothing was changed, since another version of the title has just gone on sale");
     }

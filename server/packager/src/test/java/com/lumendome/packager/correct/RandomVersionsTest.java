@@ -3,6 +3,7 @@ package com.lumendome.packager.correct;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import com.lumendome.control.Outcome;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -55,7 +56,8 @@ class RandomVersionsTest {
   void theTitleSellsTheRightShowWithEveryEdit() throws IOException {
     int first = Integer.getInteger("versions.seed", 0);
     int seeds = Integer.getInteger("versions.seeds", 300);
-    for (int seed = first; seed < first + seeds; seed++) {
+    // In that one, two ways lead to the same twin.
+    for (int seed : IntStream.concat(IntStream.range(first, first + seeds), IntStream.of(1_748)).toArray()) {
       Story story = new Story(new Random(seed));
       try {
         for (int step = 0; step < STEPS; step++) {
@@ -223,6 +225,10 @@ class RandomVersionsTest {
       String saleBefore = idOf(Objects.requireNonNull(sold));
       Authors notesBefore = stock(source).notes;
       return () -> {
+        if (stocks.containsKey(made) && Collections.disjoint(stock(made).codecs, codecs)) {
+          // With no show in common, two ways to the same content are two versions.
+          return;
+        }
         List<Copy> copies = new ArrayList<>();
         codecs.forEach(codec -> copies.add(copy(made, 0, new FilmCoding(film, codec))));
         copies.replaceAll(it -> it.equals(copies.getFirst()) ? it : it.under(Av1Rule.NEVER));
