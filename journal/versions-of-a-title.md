@@ -37,3 +37,21 @@ None of these was timed. They were judged by the stories that they get wrong.
 
 `RandomVersionsTest` plays 40 steps on the real catalogue, notes, `CorrectionSource` and `CarriedNotes`: publishes in two codecs and rates, cuts and sounds by title and id, edits, unpublishings, requests, and commands that overlap or never commit. After each it compares what is on sale, in which codecs, and every show's notes with a model. It has one title and no files; `CorrectionsIT` covers those.
 
+It passes seeds 0 to 9,999, which take about four minutes on one core; CI plays 300. Getting there took two changes:
+
+- **Seed 1748 found a bug.** Two chains of corrections gave the same AV1 show, the second with an H.264 show too. That was admitted first, did not yet know its film by the twin's name, and hid the twin's edits. A correction's show now takes its twin's films.
+- **Seed 6565 was the model's mistake.** It took two such results for one version though they had no show in common, which nothing in the system can know. The test now leaves that commit out.
+
+The test uses classes that release 0.7.0 lacks, so each rule was taken out in turn instead:
+
+| Without | First seed to fail |
+|---|---|
+| Placing a film behind its corrections and its own place | 0 |
+| The premise | 0 |
+| The premise's notes | 8 |
+| Recognizing a repeat | 1 |
+| Inheriting notes | 0 |
+| Sharing edits | 3 |
+| Refusing an edit that a new version overtook | 21 |
+| Carrying removals | 9 |
+| Keeping the last version sold as the newest | 7 |
