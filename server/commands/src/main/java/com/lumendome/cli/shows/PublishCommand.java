@@ -1,6 +1,5 @@
 package com.lumendome.cli.shows;
 
-import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.Progress;
@@ -47,6 +46,7 @@ import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
 import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.ShowEntry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -320,16 +320,16 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
    */
   private boolean takesOver(Copy copy) {
     Recipe recipe = copy.recipe();
-    return recipe != null
-        && sells(copy.title(), listing(recipe.from()))
-        && !isOnSale(copy);
+    return recipe != null && sells(copy.title(), listing(recipe.from())) && !isOnSale(copy);
   }
 
   private List<ShowEntry> correct(Correct correct) {
     List<Copy> twins = correct.copies().subList(1, correct.copies().size());
     // Other corrections may have given the same twin, whose film and notes it then has.
     Copy first =
-        correct.copies().getFirst()
+        correct
+            .copies()
+            .getFirst()
             .alsoOf(twins.stream().flatMap(it -> listing(it.id()).sources().stream()).toList());
     Optional<String> breach = breach(correct.premise(), first);
     if (breach.isPresent()) {

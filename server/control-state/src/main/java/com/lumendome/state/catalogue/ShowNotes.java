@@ -1,7 +1,5 @@
 package com.lumendome.state.catalogue;
 
-import java.util.List;
-import java.util.stream.Collectors;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.Format;
@@ -15,10 +13,12 @@ import com.lumendome.media.VideoCodec;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -85,7 +85,8 @@ public final class ShowNotes implements ControlPart {
     shows.putAll(
         all.stream()
             .map(ShowEntry::id)
-            .collect(Collectors.toMap(id -> id, id -> edit.over(shows.getOrDefault(id, About.NONE)))));
+            .collect(
+                Collectors.toMap(id -> id, id -> edit.over(shows.getOrDefault(id, About.NONE)))));
   }
 
   @Override
@@ -97,9 +98,7 @@ public final class ShowNotes implements ControlPart {
       throw new BadInputException("the show is not on sale");
     }
     boolean shares = state.has(Format.OF_0_8);
-    if (shares
-        && Boolean.TRUE.equals(change.byTitle)
-        && !catalogue.sells(show.title(), show)) {
+    if (shares && Boolean.TRUE.equals(change.byTitle) && !catalogue.sells(show.title(), show)) {
       throw new BadInputException(
           "nothing was changed, since another version of the title has just gone on sale");
     }

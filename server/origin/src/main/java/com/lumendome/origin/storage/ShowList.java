@@ -1,6 +1,5 @@
 package com.lumendome.origin.storage;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.host.Causes;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.storage.FolderStorage.Show;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The shows that an origin offers: those that the catalogue has on sale, and that it stores. */
 public final class ShowList {

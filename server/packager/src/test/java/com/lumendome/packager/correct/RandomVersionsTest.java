@@ -3,7 +3,6 @@ package com.lumendome.packager.correct;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import com.lumendome.control.Outcome;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
@@ -25,6 +24,7 @@ import com.lumendome.state.catalogue.Song;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,7 +57,8 @@ class RandomVersionsTest {
     int first = Integer.getInteger("versions.seed", 0);
     int seeds = Integer.getInteger("versions.seeds", 300);
     // In that one, two ways lead to the same twin.
-    for (int seed : IntStream.concat(IntStream.range(first, first + seeds), IntStream.of(1_748)).toArray()) {
+    for (int seed :
+        IntStream.concat(IntStream.range(first, first + seeds), IntStream.of(1_748)).toArray()) {
       Story story = new Story(new Random(seed));
       try {
         for (int step = 0; step < STEPS; step++) {
