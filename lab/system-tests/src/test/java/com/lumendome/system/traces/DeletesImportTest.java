@@ -1,5 +1,7 @@
 package com.lumendome.system.traces;
 
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import java.util.function.UnaryOperator;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -44,7 +46,7 @@ class DeletesImportTest {
   @Test
   void theLogTakesOverEveryDeleteThatErasesNothingAndNamesTheOthers() throws IOException {
     try (InProcessCluster club = new InProcessCluster(folder, 1)) {
-      addSecondGroup(club);
+      addSecondGroup(club, member -> member);
       Entry everywhere = new ShowDelete(SHOW, 7).tombstone();
       Entry ann = new Tombstone(Tombstone.EVERY_SHOW, "ann");
       fill(
@@ -89,6 +91,26 @@ class DeletesImportTest {
     }
   }
 
+  @Test
+  void aDeleteThatANodeHasHandedBackIsNotNotedAsLost() throws IOException {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      fill(club, FIRST, chunk(SHOW, "ann"), chunk(SHOW, "bob"));
+      String ann = Ban.of("ann", Digest.ZERO).key();
+      Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
+      Files.writeString(records.resolve("erased"), ann);
+      club.start("registrar1", "registrar2", "s1", "traces1", "traces2", "traces3");
+      soon(() -> assertThat(club.lumen(0, "upgrade finish", STOPPED, "--dry-run")).contains("'ann'"));
+      try (TraceClient client = new TraceClient(club.cluster())) {
+        client.erasures().commit(new BanViewers(List.of(ann), true));
+      }
+
+      club.lumen(0, "upgrade finish", STOPPED);
+
+      assertThat(club.lumen(0, "control lost")).doesNotContain("'ann'");
+      assertThat(club.lumen(0, "traces export", "--out", folder + "/out")).contains("(1 chunks)");
+    }
+  }
+
   private static List<String> held(InProcessCluster club) throws IOException {
     List<String> viewers = new ArrayList<>();
     try (TraceClient client = new TraceClient(club.cluster())) {
@@ -116,12 +138,13 @@ class DeletesImportTest {
         show, viewer, new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode());
   }
 
-  private static void addSecondGroup(InProcessCluster club) throws IOException {
+  static void addSecondGroup(InProcessCluster club, UnaryOperator<Member> change) throws IOException {
     ClusterFile one = club.cluster();
     int port = LocalCluster.freePorts(3);
     List<Member> second =
         IntStream.range(0, 3)
             .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
+.map(change)
             .toList();
     new ClusterFile(
             one.settings(),

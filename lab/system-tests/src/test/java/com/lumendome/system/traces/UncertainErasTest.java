@@ -1,5 +1,6 @@
 package com.lumendome.system.traces;
 
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static com.lumendome.system.traces.RestoredCrowdMapsTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -99,7 +100,56 @@ class UncertainErasTest {
     second.lumen(0, "traces restore", after, "--despite-delete", ID);
     second.lumen(0, "traces delete", "--show", ID);
 
-    assertThat(second.lumen(0, "traces restore", after)).contains("Restored 0 chunks");
+    assertThat(second.lumen(3, "traces restore", after)).contains("Restored 0 chunks", "--despite-delete " + ID);
+  }
+
+  @Test
+  void aDeleteOfATrialRestoreDoesNotCoverWhatTheFirstClusterSavesLater() throws IOException {
+    start(second);
+    second.lumen(0, "traces restore", backUp(first));
+    second.lumen(0, "traces delete", "--show", ID);
+    save(first, SHOW, "bob", 0);
+    String last = backUp(first);
+
+    assertThat(second.lumen(3, "traces restore", last)).contains("--despite-delete " + ID);
+    assertThat(second.lumen(0, "traces restore", last, "--despite-delete", ID)).contains("Restored 2 chunks");
+  }
+
+  @Test
+  void aNameThatWasDeletedHereIsNamedUnlessItIsKnownToBeTheSameViewers() throws IOException {
+    save(first, SHOW, "bob", 0);
+    String backup = backUp(first);
+    start(second);
+    second.lumen(0, "traces delete", "--viewer", "ann");
+
+    assertThat(second.lumen(3, "traces restore", backup)).contains("Restored 1", "1 chunks of 'ann'");
+    assertThat(second.lumen(3, "traces restore", backup, "--viewers", "other")).contains("'ann'");
+    second.lumen(0, "traces restore", backup, "--viewers", "same");
+  }
+
+  @Test
+  void aShowWhoseDeleteWasCutShortIsInDoubt() throws IOException {
+    String backup = backUp(first);
+    try (ErasuresClient log = new ErasuresClient(first.cluster())) {
+      log.commit(new CloseGenerations(ID, Set.of(), "0000000000000002", 0));
+    }
+    assertThat(first.lumen(3, "traces restore", backup)).contains("--despite-delete " + ID);
+    assertThat(first.lumen(0, "traces delete", "--show", ID)).contains("Deleted 1 chunks");
+    assertThat(first.lumen(0, "traces restore", backup)).contains("was deleted after the backup");
+  }
+
+  /** The keys remember a delete that the log has lost, and that ended the era on its branch. */
+  @Test
+  void aLostDeleteDoesNotCoverABackupOfWhatWasSavedAfterTheRebuild() throws IOException {
+    first.lumen(0, "control rebuild", "--from", "registrar1", "--skip-silent");
+    save(first, SHOW, "bob", 0);
+    String backup = backUp(first);
+    start(second);
+    try (ErasuresClient lost = new ErasuresClient(first.cluster());
+        ErasuresClient log = new ErasuresClient(second.cluster())) {
+      log.commit(new RememberErased(ID, Set.of(lost.summary().cluster())));
+    }
+    assertThat(second.lumen(3, "traces restore", backup)).contains("--despite-delete " + ID);
   }
 
   @Test

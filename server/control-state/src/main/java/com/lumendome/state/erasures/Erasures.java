@@ -231,7 +231,8 @@ public final class Erasures implements ControlPart, DenialHolder {
     List<Lost> missing = new ArrayList<>();
     // As imported ones they neither wait for the end of an upgrade nor cut one short.
     BanViewers.inBatches(lost, true).forEach(batch -> missing.add(new Repeat(Json.write(batch))));
-    if (standing.inForce && !theirs.inForce()) {
+    // An upgrade under way takes the stores over itself, with their deletes since the restore.
+    if (standing.inForce && !theirs.inForce() && !theirs.awaitsImport()) {
       Map<String, Integer> old = new TreeMap<>();
       standing.shows.forEach((show, eras) -> old.put(show, eras.generation()));
       old.values().removeIf(generation -> generation >= FIRST_GENERATION);

@@ -169,6 +169,18 @@ class ErasuresTest {
   }
 
   @Test
+  void aCopyThatIsHandedBackDoesNotCutAnUpgradeShort() {
+    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN);
+    MemoryLog restored = new MemoryLog("ours").beginIn(Format.OF_0_6);
+    FormatGate.pass(restored).join().orThrow();
+    for (Lost lost : Erasures.in(log).missingFrom(restored, 0)) {
+      restored.propose(Erasures.KIND, ((Repeat) lost).change()).join().orThrow();
+    }
+    assertThat(Erasures.in(restored).bans("ann", SHOW)).isTrue();
+    assertThat(Erasures.in(restored).summary().awaitsImport()).isTrue();
+  }
+
+  @Test
   void aSnapshotHoldsAll() throws IOException {
     commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN);
     log.rebuild(1);

@@ -95,11 +95,15 @@ public final class ErasuresClient implements ErasureLog, AutoCloseable {
   /** As {@link Erasures#bans}, with every change that was committed before the call. */
   public boolean bans(String viewer, Digest show) throws IOException {
     for (Ban ban : Ban.covering(viewer, show)) {
-      if (read(BANS_PATH + ban.key(), Boolean.class)) {
+      if (has(ban)) {
         return true;
       }
     }
     return false;
+  }
+
+  public boolean has(Ban ban) throws IOException {
+    return read(BANS_PATH + ban.key(), Boolean.class);
   }
 
   private <T> T read(String path, Class<T> type) throws IOException {

@@ -1,5 +1,8 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.Generations;
+import java.util.HashSet;
+import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
@@ -158,6 +161,7 @@ public final class Backup {
     ByteArrayOutputStream inMaps = new ByteArrayOutputStream();
     ByteArrayOutputStream leftOut = new ByteArrayOutputStream();
     List<Integer> leftOutParts = new ArrayList<>();
+    Map<Digest, Set<Integer>> generations = new HashMap<>();
     long chunks = 0;
     int parts = 0;
     for (boolean ended = false; !ended; inMaps.reset(), leftOut.reset()) {
@@ -167,6 +171,9 @@ public final class Backup {
         if (chunk != null) {
           (read.wasLeftOut() ? leftOut : inMaps).writeBytes(chunk.inGeneration(0).encode());
           chunks++;
+          if (Generations.isDrawn(chunk.generation())) {
+            generations.computeIfAbsent(chunk.show(), _ -> new HashSet<>()).add(chunk.generation());
+          }
         }
       }
       if (!read.gaps().isEmpty()) {
@@ -189,6 +196,13 @@ public final class Backup {
       carriedOut.shows().forEach(show -> eras.put(show, carriedOut.unnamedEra(show)));
     } else {
       erasures.shows().forEach((show, its) -> eras.put(show, its.held()));
+      // A rebuilt log goes on in the era that a lost delete has ended, but not in its generation.
+      generations.forEach(
+          (show, drawn) -> {
+            Set<String> names = new TreeSet<>(erasures.of(show.toString()).held());
+            drawn.forEach(generation -> names.add(Generations.eraOf(generation)));
+            eras.put(show.toString(), names);
+          });
     }
     Summary summary =
         new Summary(

@@ -28,7 +28,7 @@ import java.util.stream.Collectors;
  */
 public final class DeleteList {
   private static final Pattern ERA_NOTE = Pattern.compile("([0-9a-f]{64}) (.+)");
-  private static final Pattern ERA = Pattern.compile("[0-9a-f]{16}");
+  private static final Pattern ERA = Pattern.compile("(" + EraCopy.PREFIX + ")?[0-9a-f]{16}");
 
   /** Each with the viewer's name, if that is known. */
   private final Map<Ban, Tombstone> bans = new HashMap<>();

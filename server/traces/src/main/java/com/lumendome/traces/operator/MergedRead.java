@@ -1,10 +1,11 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.media.Digest;
+import com.lumendome.traces.upgrade.OldGroupList;
+import com.lumendome.traces.disk.Layout;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.media.Digest;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
-import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;
@@ -42,7 +43,7 @@ public final class MergedRead {
   private final List<GroupRead> groups = new ArrayList<>();
   private final List<StoreCursor> cursors = new ArrayList<>();
 
-  private final Set<String> clashes = new TreeSet<>();
+  private final Set<String> doubts = new TreeSet<>();
 
   /** They sort before all chunks, so a store that has missed a delete cannot undo it. */
   private final Deletes deletes = new Deletes();
@@ -86,6 +87,15 @@ public final class MergedRead {
     return deletes;
   }
 
+  /** For when only the operator's file names the groups: counts any that it lacks as a gap. */
+  MergedRead checkingGroups() {
+    List<List<String>> asked = groups.stream().map(GroupRead::stores).toList();
+    for (String name : OldGroupList.missingFrom(asked, deletes().all().stream())) {
+      doubts.add("the stores know the trace group " + name + ", which this cluster file lacks");
+    }
+    return this;
+  }
+
   /** Null at the end. */
   public @Nullable Chunk next() {
     deletes();
@@ -125,7 +135,7 @@ public final class MergedRead {
 
   /** Why chunks may be missing from what was read this far. */
   public List<String> gaps() {
-    return Stream.concat(unread().stream(), clashes.stream()).toList();
+    return Stream.concat(unread().stream(), doubts.stream()).toList();
   }
 
   /** A delete from before a rebuild, or one that the log has lost, need not cover another group. */
@@ -134,7 +144,7 @@ public final class MergedRead {
     int highest = deletes.generation(show);
     for (GroupRead group : groups) {
       if (group.generations().getOrDefault(show, 0) < highest && group.isAt(row)) {
-        clashes.add(clash(group.stores(), show.toString()));
+        doubts.add(clash(group.stores(), show.toString()));
       }
     }
   }

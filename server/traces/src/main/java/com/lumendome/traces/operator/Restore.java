@@ -1,5 +1,9 @@
 package com.lumendome.traces.operator;
 
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import com.lumendome.state.erasures.Generations;
+import java.util.OptionalInt;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -8,7 +12,6 @@ import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
-import com.lumendome.state.erasures.Generations;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -27,7 +30,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,7 +94,7 @@ public final class Restore {
   /** What a restore does with a show. */
   enum Verdict {
     RESTORED,
-    /** Every era of it in the backup is erased. */
+    /** The cluster that saved it has deleted all of it that is in the backup. */
     DELETED,
     /** Some of it in the backup may have been deleted. */
     DOUBTFUL,
@@ -102,17 +104,27 @@ public final class Restore {
     static Verdict of(Set<String> backedUp, ShowEras here) {
       Predicate<String> isErased =
           era -> here.erased().contains(era) || OldDeletes.mayBeErased(era, here.erased());
-      if (here.held().stream().anyMatch(isErased)) {
+      Set<String> held = withOriginals(here.held());
+      if (held.stream().anyMatch(isErased)) {
         return BLOCKED;
       }
-      if (here.erased().containsAll(backedUp)) {
+      if (here.erased().containsAll(backedUp) && !backedUp.stream().allMatch(OldDeletes::isUnnamed)) {
         return DELETED;
       }
       // Chunks of unknown origin were deleted here, and these may be the same.
       boolean maybeThose =
           here.erased().stream().anyMatch(OldDeletes::isUnnamed)
-              && !here.held().containsAll(backedUp);
-      return maybeThose || backedUp.stream().anyMatch(isErased) ? DOUBTFUL : RESTORED;
+              && !held.containsAll(backedUp);
+      return maybeThose || backedUp.stream().anyMatch(isErased) || overlap(backedUp, here.erased()) ? DOUBTFUL : RESTORED;
+    }
+
+    /** Whether both have an era, or copies of one. */
+    static boolean overlap(Set<String> some, Set<String> others) {
+      return !Collections.disjoint(withOriginals(some), withOriginals(others));
+    }
+
+    private static Set<String> withOriginals(Set<String> eras) {
+      return eras.stream().flatMap(era -> Stream.of(era, EraCopy.original(era))).collect(Collectors.toSet());
     }
 
     /**
@@ -122,7 +134,7 @@ public final class Restore {
     static Verdict ofOwn(Set<String> backedUp, ShowEras here) {
       Verdict verdict = of(backedUp, here);
       boolean deletedHere = here.generation() >= Erasures.FIRST_GENERATION;
-      return verdict == RESTORED && deletedHere && Collections.disjoint(backedUp, here.held())
+      return verdict == RESTORED && deletedHere && !overlap(backedUp, here.held())
           ? DOUBTFUL
           : verdict;
     }
@@ -150,6 +162,10 @@ public final class Restore {
   private final DeleteList backedUp;
   private final Set<Digest> shows = new HashSet<>();
   private final List<String> doubts = new ArrayList<>();
+
+  /** By name, the chunks that are left out for a delete here, which may be somebody else's. */
+  private final Map<String, Long> namesakes = new TreeMap<>();
+
   private final Set<String> failedStores = ConcurrentHashMap.newKeySet();
 
   /** Whether the backup was made in this cluster, or with its keys. */
@@ -169,7 +185,7 @@ public final class Restore {
     client.beginDeleting();
     known = learn();
     own =
-        known.log.cluster().equals(backup.summary().cluster())
+        isThisClusters()
             || client.authority().equals(backup.summary().authority());
   }
 
@@ -215,12 +231,11 @@ public final class Restore {
     news.removeAll(logged.bans());
     Set<Ban> withheld = new HashSet<>(areOurViewers(news) ? Set.of() : news);
     missing.removeAll(withheld);
-    boolean ownCluster = known.log.cluster().equals(backup.summary().cluster());
     TraceClient.chunksUnder(missing, client.readAll())
         .forEach(
             (viewer, chunks) -> {
               Ban ban = Ban.of(viewer.viewer(), viewer.show());
-              if (ownCluster || !news.contains(ban)) {
+              if (isThisClusters() || !news.contains(ban)) {
                 erased += chunks;
               } else {
                 // In another cluster the name may have been somebody else's.
@@ -252,7 +267,25 @@ public final class Restore {
               .formatted(
                   news.size(), news.stream().map(backedUp::viewerOf).sorted().toList().getFirst()));
     }
+    return hasOurViewers();
+  }
+
+  private boolean hasOurViewers() {
     return choices.viewers().map(Viewers.SAME::equals).orElse(own);
+  }
+
+  private boolean isThisClusters() {
+    return known.log.cluster().equals(backup.summary().cluster());
+  }
+
+  private boolean isBannedInBackup(Entry.Chunk chunk) {
+    return Ban.covering(chunk.viewer(), chunk.show()).stream().anyMatch(backedUp.bans()::contains);
+  }
+
+  private void noteNamesakes(List<Entry.Chunk> chunks) {
+    chunks.stream()
+        .filter(chunk -> known.stores.refuses(chunk) && !isBannedInBackup(chunk))
+        .forEach(chunk -> namesakes.merge(chunk.viewer(), 1L, Long::sum));
   }
 
   private long sendParts(LongConsumer progress) throws IOException {
@@ -271,6 +304,9 @@ public final class Restore {
               backup.isLeftOut(part)
                   ? TraceServer.RESTORE_LEFT_OUT_PATH
                   : TraceServer.RESTORE_PATH);
+      if (!hasOurViewers()) {
+        noteNamesakes(chunks);
+      }
       done += chunks.size();
       if (done > 0) {
         progress.accept(done);
@@ -286,6 +322,8 @@ public final class Restore {
     Set<String> eras =
         backup.erasOf(id, backedUp).stream()
             .filter(era -> !OldDeletes.mayBeErased(era, known.log.of(id).erased()))
+            .filter(era -> !known.log.of(id).erased().contains(era))
+            .map(era -> isThisClusters() ? era : EraCopy.of(era))
             .collect(Collectors.toSet());
     if (verdict(show, known) == Verdict.RESTORED && !known.log.of(id).held().containsAll(eras)) {
       client.erasures().commit(new RestoreEras(id, eras));
@@ -305,7 +343,8 @@ public final class Restore {
     Verdict verdict = own ? Verdict.ofOwn(eras, now.log.of(id)) : Verdict.of(eras, now.log.of(id));
     // Its log had lost a delete, so chunks from after it carry the name of the era before.
     boolean contradictsItself = !Collections.disjoint(eras, backedUp.erased(id));
-    return verdict == Verdict.DELETED && contradictsItself ? Verdict.DOUBTFUL : verdict;
+    boolean isBeingDeleted = verdict == Verdict.RESTORED && Verdict.overlap(eras, now.closingEras(show));
+    return isBeingDeleted || (verdict == Verdict.DELETED && contradictsItself) ? Verdict.DOUBTFUL : verdict;
   }
 
   private Outcome outcome(long saved, long expired) {
@@ -321,12 +360,17 @@ public final class Restore {
                 .formatted(show, show, show));
       } else if (verdict == Verdict.DOUBTFUL && shows.contains(show)) {
         doubts.add(
-            "show %s was left out. Its traces were deleted, but perhaps before the backup or in another cluster. To restore it, add --despite-delete %s"
+            "show %s was left out. Its traces were deleted, but perhaps before the backup, in another cluster, or by a delete that has not finished. To restore it, add --despite-delete %s"
                 .formatted(show, show));
       } else if (verdict == Verdict.DELETED && shows.contains(show)) {
         deleted.add(show);
       }
     }
+    namesakes.forEach(
+        (viewer, chunks) ->
+            doubts.add(
+                "%d chunks of '%s' were left out, since that name was deleted here, and the stores refuse it. If it is the same viewer, add --viewers same. If not, keep the backup"
+                    .formatted(chunks, viewer)));
     return new Outcome(
         saved,
         backup.summary().chunks() - saved - expired,
@@ -376,10 +420,7 @@ public final class Restore {
             chunk ->
                 verdicts.computeIfAbsent(chunk.show(), show -> verdict(show, now))
                     == Verdict.RESTORED)
-        .filter(
-            chunk ->
-                Ban.covering(chunk.viewer(), chunk.show()).stream()
-                    .noneMatch(backedUp.bans()::contains))
+        .filter(chunk -> !isBannedInBackup(chunk))
         .map(chunk -> chunk.inGeneration(now.generation(chunk.show())))
         .toList();
   }

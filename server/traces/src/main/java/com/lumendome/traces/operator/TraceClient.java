@@ -78,7 +78,7 @@ public final class TraceClient implements StorePages, AutoCloseable {
 
   /** It is no older than the control log is now. */
   public MergedRead readAll() throws IOException {
-    return readAll(groups, "");
+    return readEveryGroup("");
   }
 
   public MergedRead readGroup(List<String> group) throws IOException {
@@ -87,7 +87,13 @@ public final class TraceClient implements StorePages, AutoCloseable {
 
   /** It also tells which chunks crowd maps leave out, which costs the stores more. */
   MergedRead readAllMarked() throws IOException {
-    return readAll(groups, "&marks=1");
+    return readEveryGroup("&marks=1");
+  }
+
+  private MergedRead readEveryGroup(String options) throws IOException {
+    boolean mapMayLackGroups = erasures.summary().awaitsImport();
+    MergedRead read = readAll(groups, options);
+    return mapMayLackGroups ? read.checkingGroups() : read;
   }
 
   private MergedRead readAll(List<List<String>> some, String options) throws IOException {

@@ -67,7 +67,7 @@ final class ErasureFollower {
       stranger = !owned && summary.inForce();
       followsGenerations = onlyLogErases();
       unwritten = owned ? writeShows(erasures, summary) + writeBans(erasures) : 0;
-      unwritten += followsGenerations ? generations.write(erasures) : 0;
+      unwritten += followsGenerations ? generations.write(erasures.generations()) : 0;
       if (!stranger && unwritten == 0) {
         written = position;
       }
@@ -187,6 +187,7 @@ final class ErasureFollower {
 
   /** A failed write may have taken tombstones with it. */
   void startOver() {
+    generations.startOver();
     followed = null;
     written = NOWHERE;
     synced = NOWHERE;

@@ -20,6 +20,7 @@ final class GenerationFollower {
   private final Ledger ledger;
   private final Storage storage;
 
+  private @Nullable Generations written;
   private @Nullable Generations searchedFor;
   private int searchedVersion;
   private List<Held> strays = List.of();
@@ -38,13 +39,12 @@ final class GenerationFollower {
   }
 
   /** Returns how many steps have found no room. */
-  int write(Erasures erasures) {
-    Generations all = erasures.generations();
-    int unwritten = 0;
-    if (!ledger.runs().contains(all.run()) && storage.makeRoomToErase()) {
-      ledger.recordRun(all.run());
-      searchedFor = null;
+  @SuppressWarnings("ReferenceEquality") // Each change makes a new one.
+  int write(Generations all) {
+    if (all == written) {
+      return 0;
     }
+    int unwritten = recordRun(all.run()) ? 0 : 1;
     for (String id : all.shows().keySet()) {
       Digest show = Digest.parse(id);
       for (int name : all.of(show).closed()) {
@@ -52,7 +52,14 @@ final class GenerationFollower {
         unwritten += done ? 0 : 1;
       }
     }
+    written = unwritten == 0 ? all : null;
     return unwritten;
+  }
+
+  /** A failed write may have taken steps with it. */
+  void startOver() {
+    written = null;
+    searchedFor = null;
   }
 
   /** Erases the {@link #strays}, once a read shows that this copy of the log does not just lag. */
@@ -102,7 +109,18 @@ final class GenerationFollower {
     return found;
   }
 
-  /** This and {@link #erase} say whether the disk has it now. */
+  /** This and the next two say whether the disk has it now. */
+  private boolean recordRun(int run) {
+    if (!ledger.runs().contains(run)) {
+      if (!storage.makeRoomToErase()) {
+        return false;
+      }
+      ledger.recordRun(run);
+      searchedFor = null;
+    }
+    return true;
+  }
+
   private boolean close(Digest show, int name) {
     if (ledger.deletes().closing(show, name).isEmpty()) {
       if (!storage.makeRoomToErase()) {

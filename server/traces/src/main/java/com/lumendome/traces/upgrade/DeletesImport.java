@@ -55,9 +55,6 @@ public final class DeletesImport {
     }
   }
 
-  /** The stores' own list of groups had notes such as {@code a,b,c 1}. An odd change added one. */
-  private static final Pattern GROUP_NOTE = Pattern.compile("(\\S+) ([0-9]{1,9})");
-
   private static final String SITES_SHOW = "show ";
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
@@ -133,20 +130,22 @@ public final class DeletesImport {
           known.bans().stream()
               .filter(ban -> !group.deletes().has(ban))
               .collect(Collectors.toSet());
-      TraceClient.chunksUnder(lacking, client.readGroup(group.stores()))
-          .forEach(
-              (viewer, chunks) -> {
-                bans.remove(Ban.of(viewer.viewer(), viewer.show()));
-                doubts.add(
-                    "%s holds %d chunks of '%s', and lacks the delete of that name%s that is known elsewhere. If it is the same viewer, run 'lumen traces delete'"
-                        .formatted(
-                            StoreGroups.name(group.stores()),
-                            chunks,
-                            viewer.viewer(),
-                            viewer.show().equals(Tombstone.EVERY_SHOW)
-                                ? ""
-                                : " in show " + viewer.show()));
-              });
+      for (Map.Entry<Tombstone, Long> held :
+          TraceClient.chunksUnder(lacking, client.readGroup(group.stores())).entrySet()) {
+        Tombstone viewer = held.getKey();
+        Ban ban = Ban.of(viewer.viewer(), viewer.show());
+        // One that a node has handed back is this cluster's, and takes effect with the import.
+        if (!client.erasures().has(ban)) {
+          bans.remove(ban);
+          doubts.add(
+              "%s holds %d chunks of '%s', and lacks the delete of that name%s that is known elsewhere. If it is the same viewer, run 'lumen traces delete'"
+                  .formatted(
+                      StoreGroups.name(group.stores()),
+                      held.getValue(),
+                      viewer.viewer(),
+                      viewer.show().equals(Tombstone.EVERY_SHOW) ? "" : " in show " + viewer.show()));
+        }
+      }
     }
   }
 
@@ -207,25 +206,14 @@ public final class DeletesImport {
   }
 
   private void checkListed(List<Group> groups) {
-    Map<String, Integer> lastChange = new TreeMap<>();
-    groups.stream()
-        .flatMap(group -> group.deletes().all().stream())
-        .filter(Deletes::isGroupNote)
-        .map(note -> GROUP_NOTE.matcher(note.viewer()))
-        .filter(Matcher::matches)
-        .forEach(
-            note -> lastChange.merge(note.group(1), Integer.parseInt(note.group(2)), Math::max));
-    lastChange.forEach(
-        (name, change) -> {
-          if (change % 2 == 1
-              && groups.stream()
-                  .allMatch(
-                      group -> Collections.disjoint(group.stores(), List.of(name.split(","))))) {
-            doubts.add(
-                "the stores know the trace group %s, which the map lacks, so no export or delete will reach it. Erase its folders"
-                    .formatted(name));
-          }
-        });
+    for (String name :
+        OldGroupList.missingFrom(
+            groups.stream().map(Group::stores).toList(),
+            groups.stream().flatMap(group -> group.deletes().all().stream()))) {
+      doubts.add(
+          "the stores know the trace group %s, which the map lacks, so no export or delete will reach it. Erase its folders"
+              .formatted(name));
+    }
   }
 
   private static List<Tombstone> askSites(ClusterFile cluster, Set<String> stopped)

@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.traces.Deletes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.traces.Chunks;
@@ -28,6 +29,19 @@ class MergedReadTest {
       IntStream.range(0, 12).mapToObj(number -> Chunks.of("ann", number)).toList();
   private final byte[] prefix = Layout.chunksOf(chunks.getFirst().show());
   private final Map<String, Integer> requests = new ConcurrentHashMap<>();
+
+  @Test
+  void aGroupThatOnlyTheStoresOldListHasIsAGap() {
+    List<Entry> notes =
+        Stream.of("a,b,c 1", "d,e,f 1", "x,y,z 1", "x,y,z 2")
+            .<Entry>map(note -> new Entry.Tombstone(Deletes.NOTES, note))
+            .toList();
+    StorePages pages = (_, after) -> after == null ? notes : List.of();
+    List<String> first = List.of("a", "b", "c");
+
+    assertThat(new MergedRead(List.of(first), pages).checkingGroups().gaps()).singleElement().asString().contains("d,e,f");
+    assertThat(new MergedRead(List.of(first, List.of("d", "e", "g")), pages).checkingGroups().gaps()).isEmpty();
+  }
 
   @Test
   void aReadOutlastsARestartOfEachStore() {

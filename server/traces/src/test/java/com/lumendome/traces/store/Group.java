@@ -192,6 +192,11 @@ final class Group {
     commit(log -> log.rebuild(epoch));
   }
 
+  /** Every node must restart after that. */
+  void undoLastChange() {
+    committed.removeLast();
+  }
+
   void crash(String store) {
     stores.remove(store);
     disks.computeIfAbsent(store, _ -> new MemoryStorage()).crash(random);

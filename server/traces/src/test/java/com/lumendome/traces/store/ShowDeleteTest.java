@@ -117,37 +117,6 @@ class ShowDeleteTest {
         .allMatch(store -> group.held(store).equals(Chunks.ids(List.of(OLD, LATER))));
   }
 
-  @ParameterizedTest
-  @EnumSource(names = {"OF_0_7", "OF_0_8"})
-  void aDiskWithOneThatTheLogHasLostErasesNothingAtItsPeers(Format ofTheDelete) {
-    group.result(OLD);
-    group.run(1);
-    Map<String, MemoryStorage> monday = new HashMap<>(group.disks);
-    monday.replaceAll((_, disk) -> disk.backup());
-    if (ofTheDelete == Format.OF_0_8) {
-      assertThat(group.await(group.saveAt("a", DELETE))).isEqualTo(SAVED);
-      group.run(1);
-    }
-    MemoryStorage tuesday = group.disks.get("c").backup();
-    if (ofTheDelete == Format.OF_0_7) {
-      Ledger ledger = new Ledger(tuesday, 77, "");
-      List.of(DELETE, Chunks.of("tue", 0).inGeneration(FIRST_GENERATION)).forEach(ledger::add);
-      ledger.sync();
-    }
-    group.loseLog();
-    group.disks.putAll(monday);
-    group.regroup(Group.ONE);
-    assertThat(group.result(LATER)).isEqualTo(SAVED);
-
-    group.restartWith("c", tuesday);
-    group.run(10);
-
-    Set<Digest> exported = new HashSet<>();
-    assertThat(group.export(List.of(List.of("c", "a", "b")), exported)).isEmpty();
-    assertThat(exported).contains(Chunks.id(OLD), Chunks.id(group.present(LATER)));
-    assertThat(group.health("c").obstacle()).isNull();
-  }
-
   @Test
   void storesThatAllGoBackEraseAgainBeforeTheyServeAndLoseNothingSavedSince() {
     group.result(OLD);
