@@ -1,7 +1,5 @@
 package com.lumendome.system.traces;
 
-import com.lumendome.state.erasures.ErasureChange.BanViewers;
-import java.util.function.UnaryOperator;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.state.erasures.Ban;
+import com.lumendome.state.erasures.ErasureChange.BanViewers;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -28,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -99,7 +99,9 @@ class DeletesImportTest {
       Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
       Files.writeString(records.resolve("erased"), ann);
       club.start("registrar1", "registrar2", "s1", "traces1", "traces2", "traces3");
-      soon(() -> assertThat(club.lumen(0, "upgrade finish", STOPPED, "--dry-run")).contains("'ann'"));
+      soon(
+          () ->
+              assertThat(club.lumen(0, "upgrade finish", STOPPED, "--dry-run")).contains("'ann'"));
       try (TraceClient client = new TraceClient(club.cluster())) {
         client.erasures().commit(new BanViewers(List.of(ann), true));
       }
@@ -138,13 +140,14 @@ class DeletesImportTest {
         show, viewer, new TraceChunk(7, 0, List.of(new TraceChunk.Sample(0, Pose.FRONT))).encode());
   }
 
-  static void addSecondGroup(InProcessCluster club, UnaryOperator<Member> change) throws IOException {
+  static void addSecondGroup(InProcessCluster club, UnaryOperator<Member> change)
+      throws IOException {
     ClusterFile one = club.cluster();
     int port = LocalCluster.freePorts(3);
     List<Member> second =
         IntStream.range(0, 3)
             .mapToObj(i -> new Member("t" + i, Role.TRACES, Address.loopback(port + i)))
-.map(change)
+            .map(change)
             .toList();
     new ClusterFile(
             one.settings(),

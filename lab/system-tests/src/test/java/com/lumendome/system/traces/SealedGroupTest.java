@@ -27,7 +27,8 @@ class SealedGroupTest {
       }
       club.lumen(0, "traces backup", "--out", folder + "/backup");
 
-      assertThat(club.lumen(0, "traces restore", folder + "/backup")).contains("Restored 12 chunks");
+      assertThat(club.lumen(0, "traces restore", folder + "/backup"))
+          .contains("Restored 12 chunks");
     }
   }
 }

@@ -1,6 +1,5 @@
 package com.lumendome.system.traces;
 
-import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static com.lumendome.system.traces.RestoredCrowdMapsTest.save;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.node.control.ErasuresClient;
+import com.lumendome.state.erasures.ErasureChange.CloseGenerations;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.traces.server.TraceServer;
@@ -100,7 +100,8 @@ class UncertainErasTest {
     second.lumen(0, "traces restore", after, "--despite-delete", ID);
     second.lumen(0, "traces delete", "--show", ID);
 
-    assertThat(second.lumen(3, "traces restore", after)).contains("Restored 0 chunks", "--despite-delete " + ID);
+    assertThat(second.lumen(3, "traces restore", after))
+        .contains("Restored 0 chunks", "--despite-delete " + ID);
   }
 
   @Test
@@ -112,7 +113,8 @@ class UncertainErasTest {
     String last = backUp(first);
 
     assertThat(second.lumen(3, "traces restore", last)).contains("--despite-delete " + ID);
-    assertThat(second.lumen(0, "traces restore", last, "--despite-delete", ID)).contains("Restored 2 chunks");
+    assertThat(second.lumen(0, "traces restore", last, "--despite-delete", ID))
+        .contains("Restored 2 chunks");
   }
 
   @Test
@@ -122,7 +124,8 @@ class UncertainErasTest {
     start(second);
     second.lumen(0, "traces delete", "--viewer", "ann");
 
-    assertThat(second.lumen(3, "traces restore", backup)).contains("Restored 1", "1 chunks of 'ann'");
+    assertThat(second.lumen(3, "traces restore", backup))
+        .contains("Restored 1", "1 chunks of 'ann'");
     assertThat(second.lumen(3, "traces restore", backup, "--viewers", "other")).contains("'ann'");
     second.lumen(0, "traces restore", backup, "--viewers", "same");
   }

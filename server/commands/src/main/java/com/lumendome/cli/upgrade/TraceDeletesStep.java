@@ -3,13 +3,13 @@ package com.lumendome.cli.upgrade;
 import com.lumendome.config.Member;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.control.history.Ancestry.EntryName;
+import com.lumendome.traces.operator.TraceClient;
+import com.lumendome.traces.upgrade.DeletesImport;
 import com.lumendome.transport.client.NodePoll;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import com.lumendome.traces.operator.TraceClient;
-import com.lumendome.traces.upgrade.DeletesImport;
-import java.io.IOException;
 
 /** Has the control log take over the trace stores, and the deletes that they and the sites kept. */
 final class TraceDeletesStep implements UpgradeStep {
@@ -44,13 +44,17 @@ final class TraceDeletesStep implements UpgradeStep {
   }
 
   /**
-   * A node that a restore has passed by can hand its deletes back only past the gate. It has done so
-   * once its copy is in the log's present epoch.
+   * A node that a restore has passed by can hand its deletes back only past the gate. It has done
+   * so once its copy is in the log's present epoch.
    */
   private static void awaitHandBacks(UpgradeRun upgrade, TraceClient stores) throws IOException {
     List<Member> behind =
-        upgrade.cluster().members().stream().filter(node -> !upgrade.stopped().contains(node.id())).toList();
-    for (long untilNs = System.nanoTime() + HAND_BACK_WAIT.toNanos(); ; LockSupport.parkNanos(LOOK.toNanos())) {
+        upgrade.cluster().members().stream()
+            .filter(node -> !upgrade.stopped().contains(node.id()))
+            .toList();
+    for (long untilNs = System.nanoTime() + HAND_BACK_WAIT.toNanos();
+        ;
+        LockSupport.parkNanos(LOOK.toNanos())) {
       long epoch = stores.erasures().position().epoch();
       behind =
           NodePoll.ask(behind, id -> isInEpoch(upgrade, id, epoch)).stream()

@@ -1,8 +1,5 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.Generations;
-import java.util.HashSet;
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
@@ -11,6 +8,7 @@ import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.ErasureSummary;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.upgrade.OldDeletes;
 import com.lumendome.traces.wire.BanNote;
@@ -24,11 +22,13 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -1,11 +1,11 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.traces.upgrade.OldGroupList;
-import com.lumendome.traces.disk.Layout;
-import com.lumendome.state.erasures.Erasures;
 import com.lumendome.media.Digest;
+import com.lumendome.state.erasures.Erasures;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
+import com.lumendome.traces.disk.Layout;
+import com.lumendome.traces.upgrade.OldGroupList;
 import com.lumendome.traces.wire.Entry.Chunk;
 import com.lumendome.traces.wire.Entry.Tombstone;
 import com.lumendome.traces.wire.ShowDelete;

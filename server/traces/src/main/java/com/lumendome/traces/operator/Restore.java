@@ -1,9 +1,5 @@
 package com.lumendome.traces.operator;
 
-import java.util.TreeMap;
-import java.util.stream.Stream;
-import com.lumendome.state.erasures.Generations;
-import java.util.OptionalInt;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.Ban;
@@ -12,6 +8,7 @@ import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.state.erasures.Erasures;
+import com.lumendome.state.erasures.Generations;
 import com.lumendome.state.erasures.ShowEras;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -30,7 +27,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
@@ -39,6 +38,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
  * Adds a backup to what running stores hold. It takes nothing from them but the traces of viewers
@@ -108,14 +108,16 @@ public final class Restore {
       if (held.stream().anyMatch(isErased)) {
         return BLOCKED;
       }
-      if (here.erased().containsAll(backedUp) && !backedUp.stream().allMatch(OldDeletes::isUnnamed)) {
+      if (here.erased().containsAll(backedUp)
+          && !backedUp.stream().allMatch(OldDeletes::isUnnamed)) {
         return DELETED;
       }
       // Chunks of unknown origin were deleted here, and these may be the same.
       boolean maybeThose =
-          here.erased().stream().anyMatch(OldDeletes::isUnnamed)
-              && !held.containsAll(backedUp);
-      return maybeThose || backedUp.stream().anyMatch(isErased) || overlap(backedUp, here.erased()) ? DOUBTFUL : RESTORED;
+          here.erased().stream().anyMatch(OldDeletes::isUnnamed) && !held.containsAll(backedUp);
+      return maybeThose || backedUp.stream().anyMatch(isErased) || overlap(backedUp, here.erased())
+          ? DOUBTFUL
+          : RESTORED;
     }
 
     /** Whether both have an era, or copies of one. */
@@ -124,7 +126,9 @@ public final class Restore {
     }
 
     private static Set<String> withOriginals(Set<String> eras) {
-      return eras.stream().flatMap(era -> Stream.of(era, EraCopy.original(era))).collect(Collectors.toSet());
+      return eras.stream()
+          .flatMap(era -> Stream.of(era, EraCopy.original(era)))
+          .collect(Collectors.toSet());
     }
 
     /**
@@ -184,9 +188,7 @@ public final class Restore {
     backedUp = backup.deletes();
     client.beginDeleting();
     known = learn();
-    own =
-        isThisClusters()
-            || client.authority().equals(backup.summary().authority());
+    own = isThisClusters() || client.authority().equals(backup.summary().authority());
   }
 
   /**
@@ -343,8 +345,11 @@ public final class Restore {
     Verdict verdict = own ? Verdict.ofOwn(eras, now.log.of(id)) : Verdict.of(eras, now.log.of(id));
     // Its log had lost a delete, so chunks from after it carry the name of the era before.
     boolean contradictsItself = !Collections.disjoint(eras, backedUp.erased(id));
-    boolean isBeingDeleted = verdict == Verdict.RESTORED && Verdict.overlap(eras, now.closingEras(show));
-    return isBeingDeleted || (verdict == Verdict.DELETED && contradictsItself) ? Verdict.DOUBTFUL : verdict;
+    boolean isBeingDeleted =
+        verdict == Verdict.RESTORED && Verdict.overlap(eras, now.closingEras(show));
+    return isBeingDeleted || (verdict == Verdict.DELETED && contradictsItself)
+        ? Verdict.DOUBTFUL
+        : verdict;
   }
 
   private Outcome outcome(long saved, long expired) {

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
@@ -33,8 +32,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 
@@ -143,7 +140,9 @@ public final class DeletesImport {
                       StoreGroups.name(group.stores()),
                       held.getValue(),
                       viewer.viewer(),
-                      viewer.show().equals(Tombstone.EVERY_SHOW) ? "" : " in show " + viewer.show()));
+                      viewer.show().equals(Tombstone.EVERY_SHOW)
+                          ? ""
+                          : " in show " + viewer.show()));
         }
       }
     }

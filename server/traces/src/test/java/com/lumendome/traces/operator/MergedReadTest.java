@@ -1,9 +1,9 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.traces.Deletes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.traces.Chunks;
+import com.lumendome.traces.Deletes;
 import com.lumendome.traces.disk.Layout;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -39,8 +39,13 @@ class MergedReadTest {
     StorePages pages = (_, after) -> after == null ? notes : List.of();
     List<String> first = List.of("a", "b", "c");
 
-    assertThat(new MergedRead(List.of(first), pages).checkingGroups().gaps()).singleElement().asString().contains("d,e,f");
-    assertThat(new MergedRead(List.of(first, List.of("d", "e", "g")), pages).checkingGroups().gaps()).isEmpty();
+    assertThat(new MergedRead(List.of(first), pages).checkingGroups().gaps())
+        .singleElement()
+        .asString()
+        .contains("d,e,f");
+    assertThat(
+            new MergedRead(List.of(first, List.of("d", "e", "g")), pages).checkingGroups().gaps())
+        .isEmpty();
   }
 
   @Test
