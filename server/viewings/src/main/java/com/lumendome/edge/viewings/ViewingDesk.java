@@ -146,7 +146,7 @@ public final class ViewingDesk implements AutoCloseable {
     if (log.followsLeader()) {
       informedUs = MachineLoop.nowUs();
     }
-    Duration keep = keep();
+    Duration keep = storeClocks.keep(node.cluster().settings().keepTraces());
     archive.keepUp(wall, keep, retention.due(keep));
     retention.save();
   }
@@ -198,15 +198,6 @@ public final class ViewingDesk implements AutoCloseable {
     } catch (InterruptedException | ExecutionException | TimeoutException e) {
       throw new IOException("the records cannot be read", e);
     }
-  }
-
-  /** No longer than head traces. */
-  private Duration keep() {
-    return node.cluster()
-        .settings()
-        .keepTraces()
-        .filter(limit -> limit.compareTo(Retention.MAX_AGE) < 0)
-        .orElse(Retention.MAX_AGE);
   }
 
   private interface DiskWork {

@@ -22,6 +22,7 @@ class StoreClocksTest {
   /** Of the stores that run. */
   private final Map<String, Instant> clocks = new HashMap<>(Map.of("a", NOW, "b", NOW, "c", NOW));
 
+  private final Map<String, Duration> keeps = new HashMap<>();
   private Instant own = NOW;
   private final AgreedClock clock = new AgreedClock(() -> own, () -> 0);
   private final StoreClocks watch =
@@ -52,12 +53,25 @@ class StoreClocksTest {
     assertThat(clock.instant()).isEqualTo(NOW);
   }
 
+  @Test
+  void recordsAreKeptForLessOnlyOnceTwoStoresSaySoToo() {
+    Duration slip = Duration.ofDays(9);
+    keeps.putAll(Map.of("a", slip, "b", Duration.ofDays(20)));
+    watch.refresh();
+    assertThat(watch.keep(Optional.of(slip))).hasDays(20);
+
+    keeps.put("b", slip);
+    watch.refresh();
+    assertThat(watch.keep(Optional.of(slip))).hasDays(9);
+    assertThat(watch.keep(Optional.empty())).hasDays(30);
+  }
+
   private CompletableFuture<byte[]> get(String store) {
     Instant now = clocks.get(store);
     if (now == null) {
       return CompletableFuture.failedFuture(new IOException("it is down"));
     }
     return CompletableFuture.completedFuture(
-        Json.write(ClockReading.of(now, 0, 0, Optional.empty())));
+        Json.write(ClockReading.of(now, 0, 0, Optional.ofNullable(keeps.get(store)))));
   }
 }
