@@ -32,6 +32,8 @@ public record Premise(String source, Map<String, String> onSale, List<String> no
   }
 
   /**
+   * Accepts the source's notes as they are, and once an origin has offered the stored ones.
+   *
    * @param inLog the source's notes, or none if the log could not be asked
    * @param stored those in its folder, which an origin may add to them meanwhile
    */

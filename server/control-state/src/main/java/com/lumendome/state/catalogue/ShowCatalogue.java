@@ -301,7 +301,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     if (!state.has(Format.OF_0_8) || !next.sellable() || next.equals(listing(next.id()))) {
       return put(next);
     }
-    ShowEntry show = next.madeBy(Stream.ofNullable(copy.recipe()).toList());
+    ShowEntry show = copy.recipe() == null ? next : next.madeBy(List.of(copy.recipe()));
     versions(show.title()).stream()
         .filter(it -> it.sellable() && it.isOfSameFilm(show))
         .findFirst()
