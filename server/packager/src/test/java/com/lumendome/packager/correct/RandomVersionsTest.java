@@ -90,7 +90,9 @@ class RandomVersionsTest {
 
     List<Integer> seconds() {
       List<Integer> seconds = new ArrayList<>(IntStream.range(0, 20).boxed().toList());
-      edits.stream().filter(it -> isCut(it)).forEach(it -> seconds.remove(/* index */ Integer.parseInt(it)));
+      edits.stream()
+          .filter(it -> isCut(it))
+          .forEach(it -> seconds.remove(/* index */ Integer.parseInt(it)));
       return seconds;
     }
   }
