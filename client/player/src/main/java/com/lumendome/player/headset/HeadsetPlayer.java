@@ -30,6 +30,7 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.ViewerCodec;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -65,6 +66,9 @@ public final class HeadsetPlayer implements AutoCloseable {
 
   /** The show in AV1, if the player asks for that. */
   private final @Nullable Digest twin;
+
+  /** The further cameras that this player would take in AV1. */
+  private final List<Camera> camerasInAv1;
 
   private final boolean twoEyes;
   private final Transport transport;
@@ -128,7 +132,10 @@ public final class HeadsetPlayer implements AutoCloseable {
       player.joinLate(startAtUs);
     }
     player.limitTo(TicketText.range(viewing.ticket));
-    player.addCameras(TicketText.furtherCameras(viewing.ticket, viewing.prefersAv1()));
+    List<Camera> further = TicketText.furtherCameras(viewing.ticket, viewing.prefersAv1());
+    player.addCameras(further);
+    camerasInAv1 = new ArrayList<>(further);
+    camerasInAv1.removeIf(camera -> camera.twin() == null);
     player.beginWith(viewing.camera);
     if (TicketText.namesShowing(viewing.ticket)) {
       Duration untilStart =
@@ -204,7 +211,8 @@ public final class HeadsetPlayer implements AutoCloseable {
     }
     boolean inH264 =
         show().flatMap(ShowInfo::video).filter(it -> it.codec() == VideoCodec.H264).isPresent();
-    if (twin != null && !inH264 && !TicketText.twin(trimmed).equals(Optional.of(twin))) {
+    if ((twin != null && !inH264 && !TicketText.twin(trimmed).equals(Optional.of(twin)))
+        || !TicketText.furtherCameras(trimmed, true).containsAll(camerasInAv1)) {
       throw new BadInputException(
           "the new ticket is not good for this player's show in AV1: buy another, or open a new player");
     }

@@ -119,6 +119,19 @@ class HeadsetCallsTest implements Transport.Socket {
   }
 
   @Test
+  void norOneThatLacksTheTwinOfAFurtherCamera() {
+    String camera = ",\"cameras\":[{\"id\":\"" + "5".repeat(64) + "\"%s}]";
+    String withTwin = camera.formatted(",\"av1\":\"" + "6".repeat(64) + "\"");
+    Viewing both = new Viewing(ticket(withTwin), "wss://127.0.0.1:1").transport((_, _) -> this);
+    try (HeadsetPlayer player = both.codecs(VideoCodec.AV1).open()) {
+      player.replaceTicket(ticket(withTwin + ",\"exp\":9"));
+      assertThatThrownBy(() -> player.replaceTicket(ticket(camera.formatted(""))))
+          .isInstanceOf(BadInputException.class)
+          .hasMessageContaining("AV1");
+    }
+  }
+
+  @Test
   void aLatecomerIsAtItsPositionFromTheFirstWithNoStall() throws Exception {
     CompletableFuture<Void> dialed = new CompletableFuture<>();
     viewing.startAt(Duration.ofSeconds(2), Duration.ofSeconds(-5));

@@ -154,7 +154,9 @@ public final class EdgeServer {
             cache,
             access::now);
     warmer.addTo(node.routes());
-    node.own(new SitePlacement(() -> node.cluster().sites().size(), access.log(), cache, warmer))
+    node.own(
+            new SitePlacement(
+                () -> node.cluster().sites().size(), access.log(), access::now, cache, warmer))
         .addTo(node.routes());
     warmUp = new WarmUp(node, driver.site(), meters);
     drain = new Drain(node, driver.site());

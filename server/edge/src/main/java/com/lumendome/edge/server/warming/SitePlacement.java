@@ -6,6 +6,7 @@ import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.edge.server.shows.Answers;
 import com.lumendome.host.Background;
 import com.lumendome.media.Digest;
+import com.lumendome.state.access.AccessState;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.placement.PlacementState;
@@ -13,6 +14,8 @@ import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.Response;
 import com.lumendome.transport.http.Routes;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -47,14 +50,17 @@ public final class SitePlacement implements AutoCloseable {
 
   private final ScheduledExecutorService timer = Background.timer("placement");
   private final ControlLog log;
+  private final InstantSource clock;
   private final Cache cache;
   private final Map<Digest, Long> unreportedSeconds = new HashMap<>();
 
-  public SitePlacement(IntSupplier edges, ControlLog log, Cache cache, Warmer warmer) {
+  public SitePlacement(
+      IntSupplier edges, ControlLog log, InstantSource clock, Cache cache, Warmer warmer) {
     this.log = log;
+    this.clock = clock;
     this.cache = cache;
     timer.scheduleWithFixedDelay(warmer::follow, 0, 1, TimeUnit.SECONDS);
-    every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log)));
+    every(CATALOGUE_EVERY, () -> cache.useCatalogue(catalogue(log, clock.instant())));
     every(REPORT_EVERY, () -> report(edges.getAsInt()));
   }
 
@@ -84,11 +90,8 @@ public final class SitePlacement implements AutoCloseable {
   }
 
   private boolean isInCatalogue(ShowEntry show) {
-    return onSale(log.part(ShowCatalogue.KIND), show.title())
-            .anyMatch(it -> it.id().equals(show.id()))
-        || (show.sellable()
-            && log.part(PlacementState.KIND).watched().stream()
-                .anyMatch(it -> it.show().equals(show.id())));
+    Digest id = Digest.parse(show.id());
+    return catalogue(log, clock.instant()).stream().anyMatch(it -> it.show().equals(id));
   }
 
   private static Stream<ShowEntry> onSale(ShowCatalogue catalogue, String title) {
@@ -97,10 +100,11 @@ public final class SitePlacement implements AutoCloseable {
   }
 
   /**
-   * The newest version of each title with its twin, and whatever is watched; the most watched
-   * first.
+   * The newest version of each title with its twin, and whatever is watched or still has tickets;
+   * the most watched first.
    */
-  static List<ListedShow> catalogue(ControlLog log) {
+  static List<ListedShow> catalogue(ControlLog log, Instant now) {
+    AccessState sales = log.part(AccessState.KIND);
     ShowCatalogue catalogue = log.part(ShowCatalogue.KIND);
     Map<String, Double> watched = new HashMap<>();
     log.part(PlacementState.KIND).watched().forEach(it -> watched.put(it.show(), it.seconds()));
@@ -111,7 +115,13 @@ public final class SitePlacement implements AutoCloseable {
             .map(ShowEntry::title)
             .distinct()
             .flatMap(title -> onSale(catalogue, title));
-    return Stream.concat(onSale, sellable.stream().filter(it -> watched.containsKey(it.id())))
+    return Stream.concat(
+            onSale,
+            sellable.stream()
+                .filter(
+                    it ->
+                        watched.containsKey(it.id())
+                            || sales.use(it.id()).lastExpiryS() > now.getEpochSecond()))
         .distinct()
         .sorted(Comparator.comparingDouble(it -> -watched.getOrDefault(it.id(), 0.0)))
         .map(
@@ -133,7 +143,7 @@ public final class SitePlacement implements AutoCloseable {
               seconds.forEach((show, more) -> unreportedSeconds.merge(show, more, Long::sum));
               if (!unreportedSeconds.isEmpty()
                   && ThreadLocalRandom.current().nextInt(edges) < REPORTING_EDGES) {
-                PlacementState.report(log, unreportedSeconds, System.currentTimeMillis());
+                PlacementState.report(log, unreportedSeconds, clock.millis());
                 unreportedSeconds.clear();
               }
             },

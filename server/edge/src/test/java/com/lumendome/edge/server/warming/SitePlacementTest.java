@@ -11,6 +11,8 @@ import com.lumendome.edge.cache.machine.port.ListedShow;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
 import com.lumendome.state.MemoryLog;
+import com.lumendome.state.access.AccessChange;
+import com.lumendome.state.access.KeyUse;
 import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.FilmCoding;
@@ -140,7 +142,7 @@ class SitePlacementTest {
   @Test
   void whatWasWatchedWeeksAgoGivesWayToWhatIsWatchedNow() throws IOException {
     PlacementState.report(log, Map.of(gala, 100_000L, encore, 500L), NOW_MS).join().orThrow();
-    assertThat(SitePlacement.catalogue(log))
+    assertThat(SitePlacement.catalogue(log, Instant.EPOCH))
         .extracting(ListedShow::show, ListedShow::popular)
         .containsExactly(tuple(gala, true), tuple(encore, false));
 
@@ -149,9 +151,25 @@ class SitePlacementTest {
           .join()
           .orThrow();
     }
-    assertThat(SitePlacement.catalogue(log))
+    assertThat(SitePlacement.catalogue(log, Instant.EPOCH))
         .extracting(ListedShow::show, ListedShow::popular)
         .containsExactly(tuple(encore, true), tuple(gala, false));
+  }
+
+  @Test
+  void aReplacedVersionIsMirroredUntilItsLastTicketEnds() {
+    Digest newer = publish("gala", Digest.of(new byte[] {7}), null);
+    new AccessChange.Sales(Map.of(gala.toString(), new KeyUse("", 100)), 1)
+        .proposeTo(log)
+        .join()
+        .orThrow();
+
+    assertThat(SitePlacement.catalogue(log, Instant.ofEpochSecond(99)))
+        .extracting(ListedShow::show)
+        .containsExactlyInAnyOrder(newer, encore, gala);
+    assertThat(SitePlacement.catalogue(log, Instant.ofEpochSecond(100)))
+        .extracting(ListedShow::show)
+        .containsExactlyInAnyOrder(newer, encore);
   }
 
   @Test
