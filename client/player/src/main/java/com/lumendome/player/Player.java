@@ -98,6 +98,10 @@ public final class Player {
   private boolean seen = true;
   private boolean leaving;
   private boolean closed;
+
+  /** It is closed because it was superseded, and goes on saving its trace. */
+  private boolean savesOn;
+
   private long calledAtUs = Long.MAX_VALUE;
   private long receivedBytes;
 
@@ -208,10 +212,7 @@ public final class Player {
   /** Does whatever is due. Call this or {@link #pose} at least 25 times a second. */
   public void tick(long nowUs) {
     if (closed) {
-      uploadRoute.tick(null, List.of(), nowUs);
-      if (!uploadRoute.isInLastRound()) {
-        earlierCameras.tick(cameras.fetched, false, nowUs);
-      }
+      earlierCameras.tick(EarlierCameras.NONE, savesOn, nowUs);
       return;
     }
     lag.tick(nowUs);
@@ -247,8 +248,8 @@ public final class Player {
       }
     }
     uploadRoute.tick(failover.playing(), failover.all(), nowUs);
-    earlierCameras.tick(
-        cameras.fetched, failover.playing() != null && cameras.fetched == cameras.shown, nowUs);
+    boolean served = failover.playing() != null && cameras.fetched == cameras.shown;
+    earlierCameras.tick(cameras.fetched, served || leaving, nowUs);
     reporter.tick(failover.playing(), receiver.moves(), leaving, nowUs);
     boolean still = clock.ended() || (clock.paused() && bufferedUs() > 0);
     failover.content(still && !leaving && uploader.pending() == 0);
@@ -261,16 +262,22 @@ public final class Player {
       reporter.sendLast(failover.playing(), receiver.moves(), leaving, nowUs);
       close();
       if (failure.kind() == PlayerException.Kind.SUPERSEDED) {
-        uploadRoute.lastRound(nowUs);
-        earlierCameras.lastRounds();
+        savesOn = true;
+        earlierCameras.hurry();
+        tick(nowUs);
       }
       if (!leaving) {
         listener.failed(failure);
       }
-    } else if (cameras.findsNoRoom(nowUs) && failover.holdup(nowUs).kind() != Holdup.Kind.SERVED) {
-      listener.cameraRefused(
-          cameras.fetched,
-          new PlayerException(PlayerException.Kind.NO_ROOM, "no site has room for this camera"));
+    } else {
+      giveUpRefusedSwitch(nowUs);
+    }
+  }
+
+  private void giveUpRefusedSwitch(long nowUs) {
+    PlayerException refusal = cameras.lastingRefusal(nowUs);
+    if (refusal != null && failover.holdup(nowUs).kind() != Holdup.Kind.SERVED) {
+      listener.cameraRefused(cameras.fetched, refusal);
       dialFor(cameras.shown, nowUs);
     }
   }
@@ -372,10 +379,8 @@ public final class Player {
       cameras.placeAt = details().playingAddress();
     }
     failover.closeForNewCamera(nowUs);
-    if (cameras.wasRefusedRoom() && !cameras.placeAt.isEmpty()) {
-      // It was the camera that had no room there, and the viewer's place is still kept.
-      failover.sites().called(cameras.placeAt);
-      failover.sites().returnTo(cameras.placeAt);
+    if (cameras.wasRefused() && !cameras.placeAt.isEmpty()) {
+      failover.takeBackPlaceAt(cameras.placeAt, nowUs);
     }
     uploadRoute.close();
     partial.forget();
@@ -421,16 +426,14 @@ public final class Player {
   public void leave(long nowUs) {
     leaving = true;
     failover.leave();
-    if (!closed) {
-      earlierCameras.lastRounds();
-    }
+    earlierCameras.hurry();
     pause(nowUs);
   }
 
   /** Whether sites have confirmed all that {@link #leave} has sent, or never will. */
   public boolean hasLeft() {
     return closed
-        ? !uploadRoute.isInLastRound() && !earlierCameras.hasLastRoundsLeft(cameras.fetched)
+        ? !(savesOn && earlierCameras.hasRoundsLeft(EarlierCameras.NONE))
         : uploader.pending() == 0 && reporter.isDone();
   }
 
@@ -532,6 +535,7 @@ public final class Player {
   /** Disconnects. The position and the counts stay as they are now. */
   public void close() {
     closed = true;
+    savesOn = false;
     uploader.cut();
     hangUp();
   }
@@ -582,8 +586,9 @@ public final class Player {
       reporter.sendLast(connection, receiver.moves(), leaving, nowUs);
     }
     if (message instanceof SiteMessage.Goodbye goodbye
-        && goodbye.reason() == SiteMessage.Reason.FULL) {
-      cameras.refusedRoom(nowUs);
+        && cameras.isRefusedBy(goodbye, nowUs)
+        && cameras.isNewcomerAt(connection.address)) {
+      failover.sites().holdOff(connection.address, nowUs); // It has no greater need to state.
     }
     if (scheduled) {
       showing.receive(connection, failover.playing(), message, nowUs);
@@ -745,6 +750,11 @@ public final class Player {
           TileBuffer.SEGMENTS_AHEAD,
           bidding.playhead(nowUs),
           meter.report(partial.heldBytes()));
+    }
+
+    @Override
+    public Hello.Need claimAt(String address, Hello.Need need) {
+      return cameras.isNewcomerAt(address) ? Hello.Need.NEWCOMER : need;
     }
 
     @Override

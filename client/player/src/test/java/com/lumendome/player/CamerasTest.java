@@ -245,9 +245,12 @@ class CamerasTest {
     rig = playing(new PlayerRig(1, "home", "other"));
     switchTo(1).hedging().say(FULL).standBy();
     rig.runTo(3_100);
-    assertThat(rig.last().address).isEqualTo("other");
-    rig.last().hedging().say(FULL).standBy();
+    Socket other = rig.last();
+    assertThat(other.address).isEqualTo("other");
+    assertThat(other.hello.need()).isEqualTo(Hello.Need.NEWCOMER);
+    other.hedging().say(FULL).standBy();
     rig.runTo(3_990);
+    assertThat(other.asks()).isOne();
     assertThat(rig.refusedCameras).isEmpty();
     rig.runTo(4_100);
     assertThat(rig.refusedCameras).containsExactly(1);
@@ -282,6 +285,49 @@ class CamerasTest {
 
     assertThat(rig.refusedCameras).isEmpty();
     assertShows(2, 2_300);
+  }
+
+  @Test
+  void anUnpublishedCameraIsGivenUpEachTimeWithoutWaitingForADeadNeighbor() {
+    rig = playing(new PlayerRig(1, "home", "dead"));
+    for (int time = 1; time <= 2; time++) {
+      switchTo(1).say(UNPUBLISHED);
+      rig.runTo(3_000 + time * 1_500 - 450);
+
+      assertThat(rig.refusedCameras).hasSize(time);
+      assertThat(rig.last().address + " " + rig.last().camera).isEqualTo("home 0");
+      rig.last().welcome();
+      rig.runTo(3_000 + time * 1_500);
+    }
+  }
+
+  @Test
+  void aSupersededPlayerWhoseRoundsHaveFailedTriesAgainAsItLeaves() {
+    watchThreeCamerasWhileNothingIsSaved();
+    rig.last().say(new Goodbye(Reason.SUPERSEDED, Hello.MAX_COUNTER, "elsewhere"));
+    rig.runTo(105_000);
+    assertThat(rig.player.hasLeft()).isTrue();
+    int before = rig.standbys.size();
+    rig.player.leave(rig.nowUs);
+    saveAll(rig.last(), before);
+
+    assertThat(rig.player.uploadsPending()).isZero();
+  }
+
+  @Test
+  void aPlayerThatWaitsInLineSavesItsTraceThere() {
+    rig.player.closed(rig.last(), rig.nowUs);
+    rig.runTo(3_100);
+    Socket full = rig.last().hedging();
+    for (int ms = 3_200; ms < 12_000; ms += 100) {
+      if (full.asks() > full.refusals) {
+        full.refusals++;
+        full.say(FULL).standBy();
+      }
+      rig.runTo(ms);
+    }
+
+    assertThat(full.sent(Upload.class)).isNotEmpty();
   }
 
   @Test

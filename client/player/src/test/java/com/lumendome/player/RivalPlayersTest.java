@@ -171,9 +171,9 @@ class RivalPlayersTest {
   }
 
   @Test
-  void itTriesEachSiteOnceForThat() {
+  void itTriesEachSiteOnceForThatAndThenAfterEverLongerRests() {
     home.say(RIVAL);
-    rig.runTo(30_000);
+    rig.runTo(13_000);
 
     assertThat(rig.standbys)
         .noneMatch(it -> it.open)
@@ -181,6 +181,12 @@ class RivalPlayersTest {
         .containsExactly("home", "alias");
     assertThat(rig.player.hasLeft()).isTrue();
     assertThat(rig.player.stats().pendingChunks()).isOne();
+
+    rig.runTo(100_000);
+    assertThat(rig.standbys).as("after rests of 5, 10 and 20 s").hasSize(2 * 4);
+    rig.player.close();
+    rig.runTo(300_000);
+    assertThat(rig.standbys).hasSize(2 * 4).noneMatch(it -> it.open);
   }
 
   @Test

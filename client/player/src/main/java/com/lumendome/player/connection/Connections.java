@@ -41,6 +41,11 @@ public final class Connections {
 
     Hello hello(long counter, Need need, long nowUs);
 
+    /** What the player may claim at that site, where its search has come to this need. */
+    default Need claimAt(String address, Need need) {
+      return need;
+    }
+
     /** For the camera that is being fetched. */
     Dialer.Connection dial(String address, Hello hello);
 
@@ -168,6 +173,7 @@ public final class Connections {
   /** A site keeps the connection after it has refused an ask. */
   public void refused(SiteConnection connection) {
     connection.state = State.RESTING;
+    connection.wasRefused = true;
   }
 
   /** Takes an ask back, and keeps the connection if the site has welcomed it. */
@@ -225,6 +231,8 @@ public final class Connections {
     if (standby) {
       abilities.add(Ability.STANDBY);
     }
-    return opener.hello(counters.next(), plea.need(), nowUs).with(abilities);
+    return opener
+        .hello(counters.next(), opener.claimAt(address, plea.need()), nowUs)
+        .with(abilities);
   }
 }

@@ -79,6 +79,9 @@ public final class SiteConnection {
   /** Whether that ask took the place of the connection that played at the same site. */
   public boolean rejoins;
 
+  /** Whether its site has had no room for an ask on it. */
+  public boolean wasRefused;
+
   /** When it last came a step nearer to the base layer that the player needs next. */
   public long progressAtUs;
 

@@ -37,6 +37,11 @@ public final class DialBudget {
     return nowUs >= lendsFromUs && allows(false, nowUs + REFILL_US * 4 / 5);
   }
 
+  /** For a dial that the viewer's own choice has made necessary. */
+  void allowOne(long nowUs) {
+    fullAtUs = Math.min(fullAtUs, nowUs + (BURST - 1) * REFILL_US);
+  }
+
   void spend(boolean burdened, long nowUs) {
     lendsFromUs = fullAtUs <= nowUs ? nowUs + REFILL_US : lendsFromUs;
     long owedUs = Math.max(0, fullAtUs - nowUs) + (burdened ? BURST - 2 : 1) * REFILL_US;

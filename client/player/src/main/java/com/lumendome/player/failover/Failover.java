@@ -39,6 +39,7 @@ public final class Failover {
   private final KnownSites sites;
   private final Connections connections;
   private final Deadline deadline;
+  private final DialBudget budget;
   private final VoluntaryMoves moves;
   private final MovePolicy policy;
   private final BaseSearch search;
@@ -60,7 +61,7 @@ public final class Failover {
   public Failover(
       PlayerConfig config, Connections.Opener opener, Deadline deadline, Randomness random) {
     this.deadline = deadline;
-    DialBudget budget = new DialBudget(random);
+    budget = new DialBudget(random);
     connections = new Connections(opener, this::home);
     sites = new KnownSites(config.sites(), config.refuges(), connections::isOpenTo, random);
     moves = new VoluntaryMoves(sites, random);
@@ -316,6 +317,15 @@ public final class Failover {
       objections.clear();
     }
     closeToDialAgain();
+  }
+
+  /**
+   * That site has refused a camera and not the viewer, whose place it keeps. Nothing may delay it.
+   */
+  public void takeBackPlaceAt(String address, long nowUs) {
+    sites.called(address);
+    sites.returnTo(address);
+    budget.allowOne(nowUs);
   }
 
   /** The site that plays keeps the viewer's place for a few seconds, so it is dialed first. */

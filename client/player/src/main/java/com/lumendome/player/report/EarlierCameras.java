@@ -12,11 +12,13 @@ import org.jspecify.annotations.Nullable;
  * camera, so each takes a standby of its own, one camera at a time.
  */
 public final class EarlierCameras {
+  /** Fetched by a player that has stopped, so that all its cameras are earlier ones. */
+  public static final int NONE = -1;
+
   /** Between a round of sites that has left chunks unsaved and the next. It doubles with each. */
   private static final long FIRST_REST_US = 5_000_000;
 
   private static final long LONGEST_REST_US = 80_000_000;
-  private static final int NONE = -1;
 
   private final TraceUploader uploader;
   private final Connections.Opener opener;
@@ -29,7 +31,6 @@ public final class EarlierCameras {
   private @Nullable UploadRoute route;
   private int camera;
   private int recoveries;
-  private boolean last;
 
   /** Takes the sites that the player knows at a time, the best first. */
   public EarlierCameras(
@@ -45,21 +46,21 @@ public final class EarlierCameras {
     return route;
   }
 
-  /** For a player that is ending. Each camera gets a fresh round, whether or not it is served. */
-  public void lastRounds() {
+  /** For a player that is ending. Each camera gets a fresh round. */
+  public void hurry() {
     if (route != null && !route.isSaving()) {
-      endRound();
+      close();
     }
     endRests();
-    last = true;
   }
 
-  public boolean hasLastRoundsLeft(int fetched) {
-    return last && (route != null || due(fetched, Long.MIN_VALUE) != NONE);
+  /** Whether a round is under way, or some camera has had none since the rests were ended. */
+  public boolean hasRoundsLeft(int fetched) {
+    return route != null || due(fetched, Long.MIN_VALUE) != NONE;
   }
 
-  /** A round begins only while the player is served, since a picture comes first. */
-  public void tick(int fetched, boolean served, long nowUs) {
+  /** No round may begin while the player seeks a site, since a picture comes first. */
+  public void tick(int fetched, boolean mayBegin, long nowUs) {
     if (recoveries != uploader.recoveries()) {
       recoveries = uploader.recoveries();
       endRests();
@@ -70,21 +71,15 @@ public final class EarlierCameras {
         boolean failed = camera != fetched && uploader.pending(camera) > 0;
         nextAtUs[camera] = failed ? nowUs + restUs[camera] : Long.MIN_VALUE;
         restUs[camera] = failed ? Math.min(LONGEST_REST_US, 2 * restUs[camera]) : FIRST_REST_US;
-        endRound();
+        close();
       }
     }
-    int next =
-        route == null && (served || last) ? due(fetched, last ? Long.MIN_VALUE : nowUs) : NONE;
+    int next = route == null && mayBegin ? due(fetched, nowUs) : NONE;
     if (next != NONE) {
       camera = next;
       route = new UploadRoute(uploader, opener, sites, () -> camera);
       route.lastRound(nowUs);
     }
-  }
-
-  public void close() {
-    last = false;
-    endRound();
   }
 
   private int due(int fetched, long nowUs) {
@@ -102,7 +97,7 @@ public final class EarlierCameras {
     Arrays.fill(restUs, FIRST_REST_US);
   }
 
-  private void endRound() {
+  public void close() {
     if (route != null) {
       route.close();
     }

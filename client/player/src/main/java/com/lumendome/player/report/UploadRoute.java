@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the site through which the trace is saved. That is the playing one, until it says that it
  * cannot save and goes on so for a while. Then the other sites get a turn, each on a standby, which
- * takes no place and so disturbs nobody. A superseded player has only those. See
+ * takes no place and so disturbs nobody. {@link EarlierCameras} have only those. See
  * journal/every-trace-saved.md.
  */
 public final class UploadRoute {
@@ -72,14 +72,14 @@ public final class UploadRoute {
     this.sites = sites;
   }
 
-  /** For a superseded player, whose connections are closed. Each site gets one more turn. */
-  public void lastRound(long nowUs) {
+  /** For a camera that the player has no connection for. Each site gets one turn. */
+  void lastRound(long nowUs) {
     last = true;
     tryAcross(sites.apply(nowUs));
     tick(null, List.of(), nowUs);
   }
 
-  public boolean isInLastRound() {
+  boolean isInLastRound() {
     return last && (own != null || !untried.isEmpty());
   }
 
@@ -155,8 +155,16 @@ public final class UploadRoute {
   /** A site keeps one standby for a viewer, so the own one gives way to the player's. */
   private Dialer.@Nullable Connection way(
       @Nullable SiteConnection playing, List<SiteConnection> open) {
+    if (site == null && playing != null) {
+      return playing.socket;
+    }
     if (site == null) {
-      return playing == null ? null : playing.socket;
+      // A site at which the player waits in line takes its trace all the same.
+      return open.stream()
+          .filter(it -> it.state == SiteConnection.State.STANDBY && it.wasRefused)
+          .map(it -> it.socket)
+          .findFirst()
+          .orElse(null);
     }
     for (SiteConnection connection : open) {
       if (connection.address.equals(site) && connection.state != SiteConnection.State.DIALING) {
