@@ -2,6 +2,7 @@ package com.lumendome.routing;
 
 import com.lumendome.media.Digest;
 import com.lumendome.routing.SiteChoice.State;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -10,9 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses a viewer's site: the open one whose price is lowest, once that is raised for its distance
@@ -87,8 +90,10 @@ public final class Router {
   private final SiteDistances distances;
   private final List<SentViewers> sent;
 
-  /** Likewise for tickets that open later. */
+  /** The shows of tickets that open later, so that the buyers of one are kept together. */
   private final List<SentViewers> booked;
+
+  private final AdvanceSales advanceSales;
 
   /** How many viewers each of this node's choices stands for. An origin sells by itself. */
   private final int doors;
@@ -102,6 +107,7 @@ public final class Router {
     boolean atSite = sites.stream().anyMatch(it -> it.id().equals(gossip.self()));
     doors = atSite ? Math.min(SITES_THAT_CHOOSE_ALIKE, sites.size()) : 1;
     distances = new SiteDistances(map);
+    advanceSales = new AdvanceSales(sites.size());
     booked = Stream.generate(SentViewers::new).limit(sites.size()).toList();
     sent = Stream.generate(SentViewers::new).limit(sites.size()).toList();
   }
@@ -134,18 +140,19 @@ public final class Router {
 
   /** Chooses, and counts the viewer as on its way. The order of the cluster file settles a tie. */
   public Routing route(ViewerPlace place, Digest show, long nowUs) {
-    return choose(place, show, false, nowUs);
+    return choose(place, show, null, nowUs);
   }
 
   /**
-   * Chooses for a ticket that opens later. Those of one sale spread over the sites as their viewers
+   * Chooses for a ticket that opens later. Those of one hour spread over the sites as their viewers
    * would, but take no place from anybody who comes now.
    */
-  public Routing routeInAdvance(ViewerPlace place, Digest show, long nowUs) {
-    return choose(place, show, true, nowUs);
+  public Routing routeInAdvance(ViewerPlace place, Digest show, Instant opens, long nowUs) {
+    return choose(place, show, advanceSales.homesOfThoseThatOpen(opens), nowUs);
   }
 
-  private Routing choose(ViewerPlace place, Digest show, boolean inAdvance, long nowUs) {
+  private Routing choose(
+      ViewerPlace place, Digest show, @Nullable AtomicIntegerArray inAdvance, long nowUs) {
     return sites.isEmpty()
         ? new Routing(List.of(), List.of())
         : new Weighing(msFrom(place), show, inAdvance, nowUs).route();
@@ -153,7 +160,7 @@ public final class Router {
 
   /** Every site, the best first. It counts nobody. */
   public List<SiteChoice> explain(ViewerPlace place, Digest show, long nowUs) {
-    Weighing weighing = new Weighing(msFrom(place), show, false, nowUs);
+    Weighing weighing = new Weighing(msFrom(place), show, null, nowUs);
     return IntStream.range(0, sites.size())
         .mapToObj(weighing::of)
         .sorted(SiteChoice.BEST_FIRST)
@@ -204,14 +211,16 @@ public final class Router {
     private final double[] ms;
     private final int show;
 
-    private final boolean inAdvance;
+    /** The homes of the tickets that open with this one; null if it is open. */
+    private final @Nullable AtomicIntegerArray inAdvance;
+
     private final long nowUs;
     private int nearest;
 
     /** The nearest of those in the best state. */
     private int nearestUsable;
 
-    Weighing(double[] ms, Digest show, boolean inAdvance, long nowUs) {
+    Weighing(double[] ms, Digest show, @Nullable AtomicIntegerArray inAdvance, long nowUs) {
       this.inAdvance = inAdvance;
       this.ms = ms;
       this.show = HeldShows.key(show);
@@ -243,7 +252,12 @@ public final class Router {
               .orElseThrow()
               .site();
       int number = distances.numberOf(home);
-      (inAdvance ? booked : sent).get(number).add(show, nowUs);
+      if (inAdvance == null) {
+        sent.get(number).add(show, nowUs);
+      } else {
+        inAdvance.incrementAndGet(number);
+        booked.get(number).addShow(show, nowUs);
+      }
       Stream<String> neighbors =
           sites.get(number).neighbors().stream()
               .map(id -> of(distances.numberOf(id)))
@@ -273,18 +287,36 @@ public final class Router {
       return (double) site.capacity() / site.place().machinesWith(site.id()).count();
     }
 
+    /** A machine that is open shares in the free places of siblings that are drained or dead. */
+    private double placesLentTo(int number) {
+      FleetMap.Entry site = sites.get(number);
+      double places = capacityOf(number);
+      double free = 0;
+      int open = 0;
+      for (String machine : site.place().machinesWith(site.id()).ids()) {
+        FleetGossip.News news = gossip.of(machine, nowUs);
+        if (news != null && news.load().open()) {
+          open++;
+        } else {
+          free += Math.max(0, places - (news == null ? 0 : news.load().viewers()));
+        }
+      }
+      return free / Math.max(1, open);
+    }
+
     SiteChoice of(int number) {
       FleetMap.Entry site = sites.get(number);
       FleetGossip.News news = gossip.of(site.id(), nowUs);
       long uncountedUs = news == null ? nowUs - LISTING_US : news.atUs() - ARRIVAL_US;
       int coming = sent.get(number).since(uncountedUs);
-      int later = inAdvance ? booked.get(number).since(uncountedUs) : 0;
+      int later = inAdvance == null ? 0 : inAdvance.get(number);
       double capacity = capacityOf(number);
       SiteLoad load = news == null ? new SiteLoad(false, 0, 0) : news.load();
       HeldShows shows = news == null ? HeldShows.NONE : news.shows();
       boolean open =
           load.open()
-              && load.viewers() + coming < capacity
+              && (load.viewers() + coming < capacity
+                  || load.viewers() + coming < capacity + placesLentTo(number))
               && site.realSize() == sites.get(nearest).realSize();
       State state = news == null ? State.SILENT : open ? State.OPEN : State.CLOSED;
       // A site says 0 while all its viewers have enough, however close it is to having none to
@@ -296,7 +328,7 @@ public final class Router {
                   + FULL_PRICE * doors * (coming + later) / capacity);
       boolean sentBefore =
           sent.get(number).anyOf(show, nowUs - LISTING_US)
-              || (inAdvance && booked.get(number).anyOf(show, nowUs - LISTING_US));
+              || (inAdvance != null && booked.get(number).anyOf(show, nowUs - LISTING_US));
       double holds = Math.max(shows.share(show), sentBefore ? HeldShows.ONLY_WATCHED : 0);
       double draw =
           new SplittableRandom((long) site.id().hashCode() << Integer.SIZE ^ show)

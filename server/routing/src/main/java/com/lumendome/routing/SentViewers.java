@@ -27,6 +27,11 @@ final class SentViewers {
         last != null && nowUs - last.fromUs < SPAN_US ? spans.removeLast() : new Span(nowUs, 0);
     spans.addLast(new Span(span.fromUs, span.viewers + 1));
     viewers++;
+    addShow(show, nowUs);
+  }
+
+  /** Counts no viewer. */
+  synchronized void addShow(int show, long nowUs) {
     shows.putLast(show, nowUs);
     if (shows.size() > HeldShows.MAX) {
       shows.pollFirstEntry();

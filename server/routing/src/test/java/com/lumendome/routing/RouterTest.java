@@ -14,6 +14,7 @@ import com.lumendome.routing.SiteChoice.State;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -124,23 +125,6 @@ class RouterTest {
     assertThat(counts).containsKey("s5").doesNotContainKey("s15");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aMachineThatIsLeftGetsAsManyAsItsOwnPlacesHold(boolean dead) {
-    start(osloAndSydney(2));
-    loads.put("m0", new SiteLoad(true, 2, 0));
-    loads.put("m1", new SiteLoad(dead, 0, 0));
-    down.addAll(dead ? Set.of("m1") : Set.of());
-    run(6);
-
-    assertThat(
-            Stream.generate(
-                    () -> router.route(new ViewerPlace.Near("m0"), SHOW, nowUs).sites().getFirst())
-                .limit(10))
-        .filteredOn("m0"::equals)
-        .hasSize(8);
-  }
-
   @Test
   void aLargeSitesMachinesLeaveRoomInTheListForItsNeighbor() {
     start(osloAndSydney(16));
@@ -149,18 +133,50 @@ class RouterTest {
         .endsWith("sydney");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineHasThePlacesOfASiblingThatIsDrainedOrDeadAndNoMore(boolean dead) {
+    start(osloAndSydney(2));
+    loads.put("m0", new SiteLoad(true, 12, 0));
+    loads.put("m1", new SiteLoad(dead, 0, 0));
+    down.add(dead ? "m1" : "nobody");
+    run(8);
+
+    assertThat(IntStream.range(0, 10))
+        .map(_ -> router.route(new ViewerPlace.Near("m0"), SHOW, nowUs).sites().getFirst())
+        .filteredOn("m0"::equals)
+        .hasSize(8);
+  }
+
   @Test
   void anAdvanceSaleClosesNoSite() {
     start(osloAndSydney(2));
     ViewerPlace oslo = new ViewerPlace.Near("m0");
     Map<String, Integer> counts = new HashMap<>();
     for (int viewer = 0; viewer < 300; viewer++) {
-      counts.merge(router.routeInAdvance(oslo, SHOW, nowUs).sites().getFirst(), 1, Integer::sum);
+      counts.merge(
+          router.routeInAdvance(oslo, SHOW, Instant.EPOCH, nowUs).sites().getFirst(),
+          1,
+          Integer::sum);
     }
 
     assertThat(counts).isEqualTo(Map.of("m0", 150, "m1", 150));
     assertThat(router.explain(oslo, SHOW, nowUs))
         .allMatch(it -> it.state() == State.OPEN && it.onTheirWay() == 0);
+  }
+
+  @Test
+  void oneThatGoesOnForLongSpreadsItsTicketsAsOneOrderDoes() {
+    start(osloAndSydney(2));
+    Map<String, Integer> counts = new HashMap<>();
+    for (int viewer = 0; viewer < 20; viewer++) {
+      Router.Routing routing =
+          router.routeInAdvance(new ViewerPlace.Near("m0"), SHOW, Instant.EPOCH, nowUs);
+      counts.merge(routing.sites().getFirst(), 1, Integer::sum);
+      run(2);
+    }
+
+    assertThat(counts).isEqualTo(Map.of("m0", 10, "m1", 10));
   }
 
   @Test

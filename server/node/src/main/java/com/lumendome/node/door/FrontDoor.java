@@ -22,6 +22,7 @@ import com.lumendome.transport.http.Response;
 import io.micrometer.core.instrument.Counter;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Says where viewers should play, at an origin or a site. Any thread may use it. */
 public final class FrontDoor {
@@ -114,8 +116,12 @@ public final class FrontDoor {
         : address.map(ranges::placeOf).orElse(ViewerPlace.UNKNOWN);
   }
 
-  /** For a sale: the URLs of the viewer's home, of its neighbors, and of refuges. */
-  public List<String> sitesFor(ViewerPlace place, Digest show, boolean opensLater) {
+  /**
+   * For a sale: the URLs of the viewer's home, of its neighbors, and of refuges.
+   *
+   * @param opensLater when the ticket opens; null if it is open
+   */
+  public List<String> sitesFor(ViewerPlace place, Digest show, @Nullable Instant opensLater) {
     Fleet now = fleet;
     Router.Routing routing = route(now, place, show, opensLater);
     return now.urlsOf(Stream.concat(routing.sites().stream(), routing.refuges().stream()).toList());
@@ -126,7 +132,7 @@ public final class FrontDoor {
     Fleet now = fleet;
     boolean known = now.router.canUse(place);
     Router.Routing routing =
-        route(now, known ? place : new ViewerPlace.Near(node.id()), show, false);
+        route(now, known ? place : new ViewerPlace.Near(node.id()), show, null);
     Function<Double, List<String>> landmarks =
         share ->
             known
@@ -140,11 +146,12 @@ public final class FrontDoor {
         landmarks.apply(CLOSE_SHARE));
   }
 
-  private Router.Routing route(Fleet now, ViewerPlace place, Digest show, boolean inAdvance) {
+  private Router.Routing route(
+      Fleet now, ViewerPlace place, Digest show, @Nullable Instant opensLater) {
     routed.increment();
     long nowUs = MachineLoop.nowUs();
-    return inAdvance
-        ? now.router.routeInAdvance(place, show, nowUs)
+    return opensLater != null
+        ? now.router.routeInAdvance(place, show, opensLater, nowUs)
         : now.router.route(place, show, nowUs);
   }
 

@@ -328,7 +328,7 @@ public final class TicketOffice {
           request.requireCaller();
           return new Sold(
               signer.issuer().sign(tickets.get(i)),
-              door.sitesFor(places.get(i), showId, opens.isAfter(now)));
+              door.sitesFor(places.get(i), showId, opens.isAfter(now) ? opens : null));
         };
     return turns.inTurn(
         tickets.size(),
