@@ -12,12 +12,22 @@ import java.util.stream.Collectors;
  * it started. Those are its sockets, its disk, and what its promises rest on.
  *
  * @param waiting the keys of the file that take a restart of this node
+ * @param started the file with which it started
  * @param trusted the ids that the file on disk still has. A group keeps its old members until the
  *     restart, but one whose id has left the file is no longer spoken to.
  */
-public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<String> trusted) {
+public record RunningCluster(
+    ClusterFile cluster, List<String> waiting, Set<String> trusted, ClusterFile started) {
+  /** An edge's heap, threads and queues are sized as it starts, with about this much to spare. */
+  private static final double MOST_GROWTH = 2;
+
+  /** The smallest edge has the heap and the threads for so much, on the wire. */
+  private static final double LEAST_SIZED_FOR_MBPS = 500;
+
+  private static final double LEAST_SIZED_FOR_VIEWERS = 500;
+
   public static RunningCluster asStarted(ClusterFile cluster) {
-    return new RunningCluster(cluster, List.of(), ids(cluster));
+    return new RunningCluster(cluster, List.of(), ids(cluster), cluster);
   }
 
   /** Takes up as much of the edited file as the node {@code id} can. */
@@ -25,7 +35,23 @@ public record RunningCluster(ClusterFile cluster, List<String> waiting, Set<Stri
     edited.member(id, cluster.member(id).role());
     Merge merge = new Merge(cluster, edited, id);
     ClusterFile merged = merge.cluster();
-    return new RunningCluster(merged, List.copyOf(merge.waiting), ids(edited));
+    if (cluster.member(id).role() == Role.EDGE) {
+      merge.waiting.addAll(outgrown(edited, id));
+    }
+    return new RunningCluster(merged, List.copyOf(merge.waiting), ids(edited), started);
+  }
+
+  /** These hold at once, but the edge may be too small for its part of them. */
+  private List<String> outgrown(ClusterFile edited, String id) {
+    int machines = edited.site(id).machines().count();
+    double sizedForMbps = Math.max(LEAST_SIZED_FOR_MBPS, MOST_GROWTH * started.linkMbpsAt(id));
+    double sizedFor = Math.max(LEAST_SIZED_FOR_VIEWERS, MOST_GROWTH * started.site(id).viewers());
+    if (edited.linkMbpsAt(id) / machines > sizedForMbps) {
+      return List.of("link_mbps to more than double");
+    }
+    return edited.site(id).viewers() > sizedFor * machines
+        ? List.of("capacity to more than double")
+        : List.of();
   }
 
   private static Set<String> ids(ClusterFile cluster) {

@@ -103,6 +103,16 @@ class LiveConfigTest {
   }
 
   @Test
+  void aLinkThatOutgrowsTheEdgeHoldsAtOnceAndAsksForARestart() throws IOException {
+    edit("link_mbps: 10000", "link_mbps: 20000");
+    assertThat(config.ignoredEdit()).isEmpty();
+
+    edit("link_mbps: 20000", "link_mbps: 100000");
+    assertThat(config.membership().cluster().site("s1").linkMbps()).isEqualTo(100_000);
+    assertThat(config.ignoredEdit()).get().asString().endsWith("double needs a restart of s1");
+  }
+
+  @Test
   void aRemovedNodeIsAStrangerWhileOtherEditsWait() throws IOException {
     edit("link_mbps: 10000", "link_mbps: 400");
     edit("cache_disk_mb: 20000", "cache_disk_mb: 400");

@@ -91,6 +91,7 @@ public final class SiteDriver implements PeerMachine {
     long nowUs = nowUs();
     site.clear(loop.tickDueUs(), nowUs);
     outbox.resize(site.writePace());
+    outbox.tcp.resize(site.share().rate() * site.share().machines());
     outbox.dispatch();
     site.tickTook(nowUs() - loop.tickDueUs());
     site.keepUp(nowUs);

@@ -82,7 +82,7 @@ public final class TcpControl {
   private final Detour[] detours;
   private final AtomicInteger sockets = new AtomicInteger();
   private final String wanted;
-  private final int maxPaceBytesPerSecond;
+  private volatile int maxPaceBytesPerSecond;
   private final Map<String, String> denied = new ConcurrentSkipListMap<>();
   private final String inUse;
 
@@ -110,6 +110,13 @@ public final class TcpControl {
     denied.forEach(
         (option, why) ->
             LOG.warn("the kernel denies {}: {}; see docs/tasks/hosts.md", option, why));
+  }
+
+  /** Follows an edit of the link. A machine that has no share yet goes by what it started with. */
+  public void resize(double linkBytesPerSecond) {
+    if (linkBytesPerSecond > 0 && (int) linkBytesPerSecond != maxPaceBytesPerSecond) {
+      maxPaceBytesPerSecond = (int) linkBytesPerSecond;
+    }
   }
 
   public Status status() {
@@ -155,10 +162,20 @@ public final class TcpControl {
     return ((EpollSocketChannel) channel).tcpInfo().sndSsthresh() < NO_THRESHOLD;
   }
 
-  /** A limit on the pace also makes TCP pace a socket whose congestion control would not. */
   void pace(Channel channel) {
     ask(channel, CONGESTION.name(), () -> choose(channel, inUse));
-    ask(channel, MAX_PACING_RATE.name(), () -> limitPace(channel));
+  }
+
+  /**
+   * Takes the limit that a socket has, and returns the one that it has now. A limit on the pace
+   * also makes TCP pace a socket whose congestion control would not.
+   */
+  int keepToTheLink(Channel channel, int limitBytesPerSecond) {
+    int latest = maxPaceBytesPerSecond;
+    if (latest != limitBytesPerSecond) {
+      ask(channel, MAX_PACING_RATE.name(), () -> limitPace(channel));
+    }
+    return latest;
   }
 
   /** A congestion control that is chosen anew starts from the window that the socket has. */

@@ -30,6 +30,9 @@ final class TcpWatch {
   private boolean watched;
   private boolean paced;
 
+  /** In bytes a second; 0 until it is paced. */
+  private int paceLimit;
+
   TcpWatch(Channel channel, WriteDispatcher outbox) {
     this.channel = channel;
     this.outbox = outbox;
@@ -84,6 +87,10 @@ final class TcpWatch {
     if (!paced && channel.isActive() && outbox.tcp.needsPacing(channel, state, detour)) {
       paced = true;
       outbox.tcp.pace(channel);
+    }
+    int before = paceLimit;
+    paceLimit = paced && channel.isActive() ? outbox.tcp.keepToTheLink(channel, before) : before;
+    if (paceLimit != before) {
       read();
     }
     return watched;
