@@ -74,7 +74,10 @@ final class PeerTargets {
         new Target("seat-request", requests, input -> seatRequest(requests.getFirst(), input)),
         new Target("seat-reply", replies, PeerTargets::seatReply),
         new Target("claim-list", claimLists(), PeerTargets::claimList),
-        new Target("sibling-load", List.of(SiblingLoads.encode(-3, 1e6)), PeerTargets::siblingLoad),
+        new Target(
+            "sibling-load",
+            List.of(SiblingLoads.encode(-3, 1e6), SiblingLoads.encodeUnheard(new long[] {7, 9})),
+            PeerTargets::siblingLoad),
         new Target("site-report", List.of(REPORT.encode()), PeerTargets::siteReport),
         new Target("trace-message", traceMessages(), PeerTargets::traceMessage),
         new Target("trace-entry", List.of(ENTRY.encode(), TOMBSTONE.encode()), PeerTargets::entry));
@@ -84,7 +87,7 @@ final class PeerTargets {
     SiblingLoads loads = new SiblingLoads(NOBODY, new NeighborWatch(NOBODY, 0));
     loads.change(List.of("s2"));
     loads.receive("s2", input);
-    assertThat(loads.excessViewers()).isNotNegative();
+    assertThat(loads.placesLent(0)).isNotPositive();
     assertThat(loads.excessRate(1e6)).isFinite().isNotNegative();
   }
 

@@ -8,6 +8,7 @@ import com.lumendome.node.NodeStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -17,14 +18,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class StarvedMachinesTest {
   @ParameterizedTest
-  @CsvSource({"0.25, 22, false", "0.25, 23, true", "1, 99, false"})
+  @CsvSource({
+    "0.25, base_rate, 22, false",
+    "0.25, base_rate, 23, true",
+    "1, base_rate, 99, false",
+    "0.25, booked_base_rate, 22, false",
+    "0.25, booked_base_rate, 23, true"
+  })
   void aShareMayNotFallBelowTheBaseLayers(
-      double kept, double basePercent, boolean starves, @TempDir Path folder) throws IOException {
+      double kept, String figure, double basePercent, boolean starves, @TempDir Path folder)
+      throws IOException {
     Path file = folder.resolve("cluster.yaml");
     ClusterFile now = LocalCluster.create(file, 1);
     String link = "link_mbps: " + kept * now.site("s1").linkMbps();
     Files.writeString(file, Files.readString(file).replaceFirst("link_mbps: [0-9.]+", link));
-    Map<String, Double> rates = Map.of("link_rate", 100.0, "base_rate", basePercent);
+    Map<String, Double> rates = new HashMap<>(Map.of("link_rate", 100.0, "base_rate", 0.0));
+    rates.put(figure, basePercent);
     NodeStatus.MapUsed map = NodeStatus.MapUsed.of(now);
     NodeStatus edge =
         new NodeStatus(

@@ -22,8 +22,8 @@ final class StarvedMachines {
   private static boolean starves(NodeStatus node, ClusterFile now, ClusterFile next) {
     double kept = MachineShare.of(next, node.id()).rate() / MachineShare.of(now, node.id()).rate();
     JsonNode site = Json.MAPPER.valueToTree(node.detail());
-    return kept < 1
-        && site.path("base_rate").asDouble(0)
-            > MOST_FOR_BASE_LAYERS * kept * site.path("link_rate").asDouble(0);
+    // Viewers in a lobby or a pause are sent nothing. An edge of 0.7.0 tells only what it sends.
+    double booked = site.path("booked_base_rate").asDouble(site.path("base_rate").asDouble(0));
+    return kept < 1 && booked > MOST_FOR_BASE_LAYERS * kept * site.path("link_rate").asDouble(0);
   }
 }

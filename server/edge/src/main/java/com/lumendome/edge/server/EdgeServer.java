@@ -162,6 +162,7 @@ public final class EdgeServer {
     drain = new Drain(node, driver.site());
     drain.addTo(node.routes());
     driver.site().followErasures(access.log());
+    driver.site().followFormat(access.log());
     node.readyUnless(() -> problem(access.log()));
     node.describeWith(this::status);
     node.onChange(this::follow);

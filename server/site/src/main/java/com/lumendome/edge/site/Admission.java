@@ -5,6 +5,7 @@ import com.lumendome.edge.site.load.Capacity;
 import com.lumendome.edge.site.load.CpuGovernor;
 import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiblingLoads;
+import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.AdmissionState;
@@ -40,9 +41,10 @@ final class Admission {
   /** So many viewers do not run short at once for their own links. */
   private static final double MANY_UNSERVED = 0.25;
 
-  /** Long enough for the siblings to have told of their own last step. */
-  private static final long SETTLE_EVERY_US = 250_000;
+  /** A page that is reloaded is back within this time. */
+  static final long RELOAD_US = 5_000_000;
 
+  private final Roster roster;
   private final Occupancy held;
   private final NeighborWatch watch;
   private final SiblingLoads siblings;
@@ -54,10 +56,10 @@ final class Admission {
   /** It is cut off, so its viewers leave for a sibling that cannot tell it so. */
   private boolean parted;
 
-  /** It has admitted viewers without ever having heard what a sibling holds, which may be alive. */
-  private boolean unsettled;
+  private boolean resized;
 
-  private long settleAtUs = Long.MIN_VALUE;
+  /** It has taken a sibling's viewer since it last told its siblings how full it is. */
+  private boolean owesSiblingsWord;
 
   /** In message bytes a second. It is infinite while the network has not lately been full. */
   private double measuredRate = Double.POSITIVE_INFINITY;
@@ -65,14 +67,15 @@ final class Admission {
   Admission(
       SiteConfig config,
       Roster roster,
+      Occupancy held,
       NeighborWatch watch,
       SiblingLoads siblings,
       Capacity figure,
-      CpuGovernor cpu,
-      ShardRunner runner) {
+      CpuGovernor cpu) {
     this.figure = figure;
     this.cpu = cpu;
-    held = new Occupancy(roster, watch, runner);
+    this.roster = roster;
+    this.held = held;
     this.watch = watch;
     this.siblings = siblings;
     usualBaseRate = BaseRates.nominal(config.usualShow());
@@ -81,59 +84,140 @@ final class Admission {
   void resize(MachineShare share) {
     limits = Thresholds.of(share);
     held.resize(share.places());
+    resized = true;
   }
 
   /**
-   * Call it at each tick.
+   * Call it at each tick. Returns whether it has sent viewers away, whom no report may name again.
    *
    * @param carriedBytesPerSecond what the network is found to carry, whatever the link is said to
    *     be
    */
-  void review(boolean registrarsAnswer, double carriedBytesPerSecond, long nowUs) {
+  boolean review(boolean registrarsAnswer, double carriedBytesPerSecond, long nowUs) {
     parted = siblings.mayBeCutOff(registrarsAnswer);
     measuredRate = carriedBytesPerSecond;
-    held.review(siblings.freePlaces(), nowUs);
-    if (unsettled && !parted && nowUs >= settleAtUs) {
-      settle(nowUs);
+    if (!held.review(roster, siblings.freePlaces(), nowUs)) {
+      return false;
     }
-  }
-
-  /**
-   * Gives back what the site could not carry after losing a machine. Siblings may be doing the
-   * same, so each step gives back only this machine's part of that.
-   */
-  private void settle(long nowUs) {
-    double excess = held.baseRate + siblings.baseRate() - limits.carriedByTheRest();
-    unsettled = excess > 0 && held.viewers() > 0;
-    settleAtUs = nowUs + SETTLE_EVERY_US;
-    held.shed(held.baseRate - excess / siblings.machinesInTouch());
+    double excess =
+        held.provisional.excess(
+            held.bookedRate() + siblings.baseRate(),
+            limits.carriedByTheRest(),
+            resized || watch.failoverUnderWay());
+    resized = false;
+    return !parted && held.provisional.settle(roster, excess, siblings.machinesInTouch(), nowUs);
   }
 
   boolean isParted() {
     return parted;
   }
 
-  /** Tells the siblings how full this machine is, with so many places kept for absent viewers. */
-  void tellSiblings(int keptPlaces, double keptRate) {
-    siblings.tell(limits.places() - held.own() - keptPlaces, Math.max(0, held.baseRate + keptRate));
+  /** What the base layers of all its places take, in message bytes a second. */
+  double bookedRate() {
+    return held.bookedRate();
   }
 
   /**
-   * Null if the viewer is refused. It may dismiss unconfirmed viewers to make room.
+   * Tells the siblings how full this machine is. Of a viewer that has come from one of them, they
+   * hear in the tick of its welcome, so before it can leave a place there to be given away.
+   */
+  void tellSiblings(boolean due) {
+    if (due || owesSiblingsWord) {
+      siblings.tell(limits.places() - held.takenPlaces(), held.bookedRate());
+    }
+    owesSiblingsWord = false;
+  }
+
+  /** Completes a report that names the viewers, for the siblings. Call it before that is sent. */
+  void tellSiblingsOfTheUnheard(SiteReport report) {
+    if (report.namesViewers() && !siblings.ids().isEmpty()) {
+      siblings.tellUnheard(held.keysBeside(roster, report));
+    }
+  }
+
+  /** A session that has a place is about to end, and its viewer may be back. */
+  void keepPlaceOf(Session session, long nowUs) {
+    if (session.equals(roster.of(session.viewer)) && session.place().ground != Ground.GUEST) {
+      keep(session.viewer, session.place(), nowUs);
+    }
+  }
+
+  /**
+   * One that leaves a machine that is cut off is most likely at a sibling, and counts in the site.
+   */
+  void keep(String viewer, AdmissionState place, long nowUs) {
+    held.kept.keep(viewer, place, nowUs, parted ? SiblingLoads.LAST_WORD_US : RELOAD_US);
+  }
+
+  @Nullable AdmissionState placeKeptFor(String viewer) {
+    return held.kept.of(viewer);
+  }
+
+  /**
+   * Whether its viewer may have a kept place back, as it may unless a failover has taken the room.
+   */
+  boolean readmits(AdmissionState kept) {
+    return !isOverworked() && held.baseRate + kept.baseBytesPerSecond <= limits.utmostRate();
+  }
+
+  /**
+   * The place to add to the roster; null if the viewer is refused. It may dismiss unconfirmed
+   * viewers to make room.
    *
    * @param rate of the base layer of the viewer's show
    */
   @Nullable AdmissionState admit(
-      Session session, Need need, double rate, boolean draining, long nowUs) {
-    if (isOverworked() || (isBehind() && hasAnotherSite(session.viewer, rate))) {
+      String viewer, Need need, double rate, boolean draining, long nowUs) {
+    if (isOverworked() || (isBehind() && hasAnotherSite(viewer, rate))) {
       return null;
     }
-    AdmissionState place = place(session.viewer, need, rate, draining, nowUs);
-    unsettled |= place != null && parted && siblings.anyWasNeverHeard();
-    return place == null ? null : held.book(session, place, nowUs);
+    AdmissionState place = byCount(viewer, need, rate, draining, nowUs);
+    if (place != null && draining && place.ground != Ground.DISPLACED) {
+      // Its siblings count on its taking nobody, and may be giving the same room away.
+      place.provisionalUntilUs = nowUs + ProvisionalPlaces.GRACE_US;
+    }
+    return place == null ? null : ifItFits(place, nowUs);
   }
 
-  private @Nullable AdmissionState place(
+  /** Null if its base layer would reach into the room for the site's own viewers or a failover. */
+  @Nullable AdmissionState admitGuest(double rate, long nowUs) {
+    return held.guestsBaseRate + rate <= baseRateForGuests()
+        ? ifItFits(new AdmissionState(Ground.GUEST, List.of(), rate, nowUs), nowUs)
+        : null;
+  }
+
+  /** For one of the site's own viewers that steering moves. */
+  @Nullable AdmissionState admitFromSibling(double rate, long nowUs) {
+    AdmissionState place = new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs);
+    place.brought = true;
+    return !isOverworked() && reserveLeft() > 0 ? ifItFits(place, nowUs) : null;
+  }
+
+  /**
+   * Books the difference between a session's place and its show's base layer: a guess is replaced,
+   * or the viewer has turned to another show. False if that is too much, and the place is as it
+   * was.
+   */
+  boolean reprice(Session session, double rate, long nowUs) {
+    AdmissionState place = session.place();
+    double more = rate - place.baseBytesPerSecond;
+    if (more > 0 && !hasBytesFor(place, 0, more, rate, nowUs)) {
+      return false;
+    }
+    held.reprice(place, rate);
+    held.provisional.add(session);
+    place.priced = true;
+    return true;
+  }
+
+  /** Whether the viewer has lost its machine or only changes it, and so takes nobody's turn. */
+  boolean passesTheLine(String viewer) {
+    List<String> lateSites = watch.lateSitesOf(viewer);
+    return watch.anyInTrouble(lateSites) || anyIsASibling(lateSites);
+  }
+
+  /** The ground on which the counts of viewers allow one more, or null. */
+  private @Nullable AdmissionState byCount(
       String viewer, Need need, double rate, boolean draining, long nowUs) {
     if (!draining && hasVacancies(1, rate)) {
       return new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs);
@@ -143,62 +227,68 @@ final class Admission {
     }
     List<String> lateSites = watch.lateSitesOf(viewer);
     Ground ground = held.groundOf(lateSites, !watch.roomForNewcomers());
-    boolean admitted;
-    // One whom a sibling has just had adds nothing to the site.
-    if (lateSites.stream().anyMatch(siblings.ids()::contains)) {
-      admitted =
-          need == Need.NEWCOMER
-              ? held.own() < limits.places() && fits(rate)
-              : mayBeOfALostSibling(ground) && makeRoom(rate);
+    AdmissionState place = new AdmissionState(ground, lateSites, rate, nowUs);
+    place.brought = anyIsASibling(lateSites);
+    boolean allowed;
+    if (place.brought && need == Need.NEWCOMER) {
+      allowed =
+          held.takenPlaces() < limits.places()
+              && (ground == Ground.DISPLACED
+                  || held.bookedRate() + rate <= limits.survivableRate(rate));
+    } else if (place.brought) {
+      allowed = mayBeOfALostSibling(ground);
     } else if (need == Need.NEWCOMER || (need == Need.DISPLACED && !hasReserveFor(ground))) {
-      admitted = false;
-    } else if (ground == Ground.DISPLACED) {
-      admitted = makeRoom(rate);
+      allowed = false;
     } else {
-      admitted =
-          fitsBesideReserve(rate, rate)
-              && (ground == Ground.STRANDED
-                  || (held.unconfirmed < mostUnconfirmed()
-                      && (need == Need.LAST_RESORT || !lateSites.isEmpty())));
+      allowed =
+          ground != Ground.UNCONFIRMED
+              || (held.unconfirmed < mostUnconfirmed()
+                  && (need == Need.LAST_RESORT || !lateSites.isEmpty()));
     }
-    return admitted ? new AdmissionState(ground, lateSites, rate, nowUs) : null;
+    return allowed ? place : null;
   }
 
-  /** Gives a viewer the place that was kept for it, unless a failover has taken the room. */
-  boolean readmit(AdmissionState kept) {
-    if (isOverworked() || !fits(kept.baseBytesPerSecond)) {
-      return false;
+  private boolean anyIsASibling(List<String> machines) {
+    return machines.stream().anyMatch(siblings.ids()::contains);
+  }
+
+  private @Nullable AdmissionState ifItFits(AdmissionState place, long nowUs) {
+    if (!hasBytesFor(place, 1, place.baseBytesPerSecond, place.baseBytesPerSecond, nowUs)) {
+      return null;
     }
-    held.book(kept);
-    return true;
-  }
-
-  /** Null if its base layer would reach into the room for the site's own viewers or a failover. */
-  @Nullable AdmissionState admitGuest(double rate, long nowUs) {
-    return held.guestsBaseRate + rate <= baseRateForGuests()
-        ? held.book(new AdmissionState(Ground.GUEST, List.of(), rate, nowUs))
-        : null;
-  }
-
-  /** For one of the site's own viewers that steering moves. */
-  @Nullable AdmissionState admitFromSibling(double rate, long nowUs) {
-    return !isOverworked() && reserveLeft() > 0 && fits(rate)
-        ? held.book(new AdmissionState(Ground.RESIDENT, List.of(), rate, nowUs))
-        : null;
+    owesSiblingsWord |= place.brought;
+    if (parted && siblings.anyWasNeverHeard()) {
+      place.provisionalUntilUs = nowUs;
+    }
+    return place;
   }
 
   /**
-   * Call it before a welcome, with a better figure for the base layer. False if that is too much.
+   * The one test of every way in, and of every place that grows. The room for a failover opens only
+   * to a viewer that is arriving from a machine in trouble. A crash shows later than its first
+   * viewers come, and a broken path may never show, so one that brings its place from a sibling
+   * gets that room provisionally.
+   *
+   * @param viewers 0 if the place is booked already
    */
-  boolean confirm(AdmissionState place, double rate) {
-    double more = rate - place.baseBytesPerSecond;
-    boolean isNew = place.lateSites.isEmpty();
-    if (more > 0 && !(isNew ? fitsBesideSibling(more, rate) : fits(more))) {
+  private boolean hasBytesFor(
+      AdmissionState place, int viewers, double more, double each, long nowUs) {
+    if (leavesRoomForAFailover(viewers, more, each)) {
+      return true;
+    }
+    if (place.priced) {
       return false;
     }
-    held.baseRate += more;
-    place.baseBytesPerSecond = rate;
-    return true;
+    if (place.ground == Ground.DISPLACED) {
+      held.makeRoom(roster, limits.baseRate() - more);
+      return held.baseRate + more
+          <= (place.brought ? limits.rateWithTheLast(each) : limits.baseRate());
+    }
+    if (place.brought && fits(held.kept.baseRate() + more)) {
+      place.provisionalUntilUs = nowUs + ProvisionalPlaces.GRACE_US;
+      return true;
+    }
+    return false;
   }
 
   /** Whether it takes nobody for now, however many places it has. */
@@ -215,7 +305,7 @@ final class Admission {
    */
   boolean isBehind() {
     return held.baseRate > AMPLE_BASE_SHARE / Thresholds.MAX_BASE_SHARE * carriedBaseRate()
-        && held.unserved >= MANY_UNSERVED * held.viewers();
+        && held.unserved >= MANY_UNSERVED * held.viewers;
   }
 
   /** The measure may be low, so it turns away nobody who has nowhere else to go. */
@@ -232,9 +322,15 @@ final class Admission {
   /** Whether so many viewers, with this base rate in all, would be admitted as a last resort. */
   boolean hasPlaces(int viewers, double rate) {
     return !isOverworked()
-        && (hasVacancies(viewers, rate)
-            || (fitsBesideReserve(rate, each(viewers, rate))
-                && (!watch.roomForNewcomers() || held.unconfirmed + viewers <= mostUnconfirmed())));
+        && leavesRoomForAFailover(viewers, rate, rate / viewers)
+        && (viewers <= vacancies()
+            || !watch.roomForNewcomers()
+            || held.unconfirmed + viewers <= mostUnconfirmed());
+  }
+
+  /** Whether the machine would take such a viewer if it were empty. */
+  boolean couldEverHold(double rate) {
+    return rate <= limits.survivableRate(rate);
   }
 
   /** How many guests fit in all. */
@@ -245,9 +341,9 @@ final class Admission {
 
   /** How many more newcomers fit. Guests take no places. */
   int vacancies() {
-    long free = limits.places() - held.own() - siblings.excessViewers();
+    long free = limits.places() - held.takenPlaces() + siblings.placesLent(limits.places());
     return Math.clamp(
-        free, Integer.MIN_VALUE, parted || siblings.areUnknown() ? 0 : limits.places());
+        free, Integer.MIN_VALUE, parted || siblings.areUnknown() ? 0 : Integer.MAX_VALUE);
   }
 
   /** How many more displaced viewers fit. A troubled sibling's need no places. */
@@ -312,31 +408,29 @@ final class Admission {
 
   private double baseRateForGuests() {
     double own =
-        held.baseRate
+        held.bookedRate()
             - held.guestsBaseRate
-            + Math.max(0, limits.places() - held.own()) * usualBaseRate;
+            + Math.max(0, limits.places() - held.takenPlaces()) * usualBaseRate;
     return Math.min(rateBesideSiblings(usualBaseRate), limits.baseRate() - reserveRate()) - own;
   }
 
   private boolean hasVacancies(int viewers, double rate) {
-    return viewers <= vacancies() && fitsBesideSibling(rate, each(viewers, rate));
+    return viewers <= vacancies() && leavesRoomForAFailover(viewers, rate, rate / viewers);
   }
 
   private boolean fits(double rate) {
     return held.baseRate + rate <= limits.baseRate();
   }
 
-  private double each(int viewers, double rate) {
-    return viewers == 0 ? usualBaseRate : rate / viewers;
-  }
-
-  private boolean fitsBesideSibling(double rate, double each) {
-    return held.baseRate + rate <= rateBesideSiblings(each);
-  }
-
-  /** The last of the rate is kept for one failure: a sibling's, or another site's. */
-  private boolean fitsBesideReserve(double rate, double each) {
-    return fitsBesideSibling(rate, each) && fits(rate + (watch.anyOtherSite() ? reserveRate() : 0));
+  /**
+   * The last of the rate is kept for one failure: a sibling's, or another site's. The second never
+   * keeps a viewer from one of the machine's own places.
+   */
+  private boolean leavesRoomForAFailover(int viewers, double more, double each) {
+    double rate = held.bookedRate() + more;
+    return rate <= rateBesideSiblings(each)
+        && (viewers <= vacancies()
+            || rate + (watch.anyOtherSite() ? reserveRate() : 0) <= limits.baseRate());
   }
 
   private double reserveRate() {
@@ -349,12 +443,7 @@ final class Admission {
   private double rateBesideSiblings(double each) {
     double survivable = limits.survivableRate(each);
     double most =
-        siblings.anyIsSilent() ? limits.rateBeside(siblings.rateOfTheSilent(), each) : survivable;
+        siblings.anyIsAway() ? limits.rateBeside(siblings.rateOfThoseAway(), each) : survivable;
     return siblings.areUnknown() ? 0 : most - siblings.excessRate(survivable);
-  }
-
-  private boolean makeRoom(double rate) {
-    held.makeRoom(limits.baseRate() - rate);
-    return fits(rate);
   }
 }

@@ -81,9 +81,8 @@ final class Arrivals {
       roster.dismiss(session, Roster.displaced(other.hello.counter(), other.isWatched(nowUs)));
     } else if (other != null) {
       roster.displace(other, session, nowUs);
-      session.admit(other.place());
       session.reside(other.residence());
-      roster.add(session);
+      enter(session, other.place(), nowUs);
     } else {
       admit(session, draining, nowUs);
     }
@@ -98,8 +97,7 @@ final class Arrivals {
         roster.dismiss(session, PLAYER_TOO_OLD);
         return;
       }
-      if (!admission.confirm(session.place(), baseRates.of(session.show))) {
-        refuse(session, nowUs);
+      if (!books(session, nowUs)) {
         return;
       }
       session.outbox.sendNow(
@@ -107,6 +105,9 @@ final class Arrivals {
       roster.startStream(session, show, nowUs);
     } else if (ports.library().unknown(session.show)) {
       if (!session.fallBack()) {
+        if (session.place().priced) {
+          admission.keepPlaceOf(session, nowUs); // It turns back to the camera that it had.
+        }
         roster.dismiss(session, Roster.unknownShow(session));
       }
     } else {
@@ -129,37 +130,84 @@ final class Arrivals {
     standbys.add(session.followedBy(session.hello.with(abilities), nowUs), nowUs);
   }
 
+  /** A session is ending, and not because the site or its viewer is done with it. */
+  void keepPlaceOf(Session session, long nowUs) {
+    line.keepTurnOf(session, nowUs);
+    if (!hasStoppedWatching(session)) {
+      admission.keepPlaceOf(session, nowUs);
+    }
+  }
+
+  /** A player that has reached the end, or is leaving, stands still and bids for nothing. */
+  private static boolean hasStoppedWatching(Session session) {
+    return session.bid() != null
+        && session.playhead().paused()
+        && session.bid().windows().isEmpty();
+  }
+
   private void admit(Session session, boolean draining, long nowUs) {
+    String viewer = session.viewer;
     double rate = baseRates.of(session.show);
-    AdmissionState held = draining ? null : line.placeKeptFor(session.viewer, rate, nowUs);
-    AdmissionState place = held != null && admission.readmit(held) ? held : null;
+    AdmissionState kept = admission.placeKeptFor(viewer);
+    AdmissionState place = kept != null && !draining && admission.readmits(kept) ? kept : null;
     // A page that has been reloaded comes as a newcomer.
-    Need need = line.holds(session.viewer) ? Need.LAST_RESORT : session.hello.need();
-    if (place == null && line.letsPass(session.viewer, rate, nowUs)) {
+    Need need = line.holds(viewer) && !draining ? Need.LAST_RESORT : session.hello.need();
+    if (place == null && line.letsPass(viewer, rate, nowUs)) {
       place =
           session.hello.can(Ability.INVITED)
               ? admitInvited(session, rate, draining, nowUs)
-              : admission.admit(
-                  session, draining ? session.hello.need() : need, rate, draining, nowUs);
+              : admission.admit(viewer, need, rate, draining, nowUs);
     }
-    if (place == null) {
-      refuse(session, nowUs);
-      // To call all whom a shortage of CPU has kept out would bring that back at once.
-      if (draining || admission.isOverworked()) {
-        return;
+    if (place != null) {
+      place.waited = line.holds(viewer);
+      if (enter(session, place, nowUs)) {
+        ports.log().admitted(viewer, admission.overloaded(), roster.size(), nowUs);
       }
-      if (held != null) {
-        session.admit(held);
-        line.keep(session, nowUs);
-      } else if (need == Need.LAST_RESORT) {
-        line.join(session, rate, nowUs);
-      }
-    } else {
-      line.leave(session.viewer);
-      session.admit(place);
-      roster.add(session);
-      ports.log().admitted(session.viewer, admission.overloaded(), roster.size(), nowUs);
+      return;
     }
+    refuse(session, nowUs);
+    // To call all whom a shortage of CPU has kept out would bring that back at once.
+    if (draining || admission.isOverworked()) {
+      return;
+    }
+    if (kept != null) {
+      admission.keep(viewer, kept, nowUs);
+      line.joinFirst(session, Math.max(0, rate - kept.baseBytesPerSecond), nowUs);
+    } else if (need == Need.LAST_RESORT) {
+      line.join(session, rate, nowUs);
+    }
+  }
+
+  /** The one way onto the roster. False if the place is too small for a show that is here. */
+  private boolean enter(Session session, AdmissionState place, long nowUs) {
+    roster.add(session, place, nowUs);
+    if (ports.library().show(session.show) != null && !books(session, nowUs)) {
+      return false;
+    }
+    line.leave(session.viewer);
+    return true;
+  }
+
+  /**
+   * Books the base layer of the session's show, or refuses it. A viewer that had a place for
+   * another show keeps that, and is first in line for the difference.
+   */
+  private boolean books(Session session, long nowUs) {
+    AdmissionState place = session.place();
+    double rate = baseRates.of(session.show);
+    if (admission.reprice(session, rate, nowUs)) {
+      return true;
+    }
+    if (place.priced) {
+      admission.keepPlaceOf(session, nowUs);
+    }
+    refuse(session, nowUs);
+    if (admission.placeKeptFor(session.viewer) != null) {
+      line.joinFirst(session, rate - place.baseBytesPerSecond, nowUs);
+    } else if (place.waited && !place.priced) {
+      line.joinFirst(session, rate, nowUs);
+    }
+    return false;
   }
 
   private @Nullable AdmissionState admitInvited(
@@ -174,7 +222,7 @@ final class Arrivals {
     }
     return kept.isFromSibling()
         ? admission.admitFromSibling(rate, nowUs)
-        : admission.admit(session, Need.NEWCOMER, rate, false, nowUs);
+        : admission.admit(session.viewer, Need.NEWCOMER, rate, false, nowUs);
   }
 
   /** A client that can hedge keeps its connection, so that its next try costs no handshake. */

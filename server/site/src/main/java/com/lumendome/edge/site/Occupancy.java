@@ -1,6 +1,7 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.neighbors.NeighborWatch;
+import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.session.AdmissionState;
 import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.MediaSession;
@@ -10,10 +11,13 @@ import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
-/** How many viewers a machine holds on each {@link Ground}, and what their base layers take. */
-final class Occupancy {
+/**
+ * The ledger of a machine's places: how many viewers it holds on each {@link Ground}, whose places
+ * it keeps, and what their base layers take. See journal/one-ledger-of-places.md.
+ */
+final class Occupancy implements Roster.Ledger {
   /** A broken path is rare, so the first few unconfirmed viewers get sharp tiles too. */
   private static final double UNCONFIRMED_SHARP_SHARE = 0.05;
 
@@ -26,24 +30,21 @@ final class Occupancy {
   /** A displaced viewer's old seat takes several times as long to lapse. */
   private static final long REVIEW_EVERY_US = 250_000;
 
-  /** To count more viewers takes over a millisecond, and somebody leaves them in most ticks. */
-  private static final int MOST_RECOUNTED = 5_000;
-
-  /** So a few of their places may stay booked until the next review. */
-  private static final int UNCOUNTED_ONE_IN = 200;
-
-  private final Roster roster;
+  final KeptPlaces kept = new KeptPlaces();
+  final ProvisionalPlaces provisional = new ProvisionalPlaces();
   private final NeighborWatch watch;
   private final ShardRunner runner;
   private int places;
-  private int counted;
   private long reviewAtUs = Long.MIN_VALUE;
 
+  int viewers;
   int stranded;
   int unconfirmed;
   int guests;
   int unserved;
   double guestsBaseRate;
+
+  /** Of the viewers that are connected. */
   double baseRate;
 
   /** Counts residents. The others' grounds depend on each other, so they are only listed. */
@@ -55,7 +56,8 @@ final class Occupancy {
       for (Session session : sessions) {
         AdmissionState place = session.place();
         if (place.ground == Ground.RESIDENT) {
-          unserved += isUnserved(session, place, nowUs) ? 1 : 0;
+          place.unserved = isUnserved(session, place, nowUs);
+          unserved += place.unserved ? 1 : 0;
           rate += place.baseBytesPerSecond;
         } else {
           others.add(session);
@@ -65,8 +67,7 @@ final class Occupancy {
     }
   }
 
-  Occupancy(Roster roster, NeighborWatch watch, ShardRunner runner) {
-    this.roster = roster;
+  Occupancy(NeighborWatch watch, ShardRunner runner) {
     this.watch = watch;
     this.runner = runner;
   }
@@ -75,13 +76,30 @@ final class Occupancy {
     places = latestPlaces;
   }
 
-  int viewers() {
-    return roster.size();
+  /** The connected viewers that are not guests. */
+  int own() {
+    return viewers - guests;
   }
 
-  /** The viewers that are not guests. It is low by the guests that left since the last review. */
-  int own() {
-    return roster.size() - guests;
+  /** Those, and the places that are kept. Only a failover may take a kept place. */
+  int takenPlaces() {
+    return own() + kept.size();
+  }
+
+  /** The base layers of all places, the kept ones too. */
+  double bookedRate() {
+    return Math.max(0, baseRate + kept.baseRate());
+  }
+
+  /** The keys of the viewers that have places, and that this report does not name. */
+  long[] keysBeside(Roster roster, SiteReport report) {
+    LongStream unheard =
+        report.heardViewers == viewers
+            ? LongStream.empty()
+            : roster.sessions().stream()
+                .mapToLong(it -> it.viewerKey)
+                .filter(it -> !report.lists(it));
+    return LongStream.concat(unheard, kept.viewerKeys()).toArray();
   }
 
   /** For a viewer past the capacity, whom those machines had just before. */
@@ -92,73 +110,82 @@ final class Occupancy {
     return nowhereElse ? Ground.STRANDED : Ground.UNCONFIRMED;
   }
 
-  AdmissionState book(AdmissionState place) {
-    counted++;
-    baseRate += place.baseBytesPerSecond;
-    stranded += place.ground == Ground.STRANDED ? 1 : 0;
-    unconfirmed += place.ground == Ground.UNCONFIRMED ? 1 : 0;
-    guests += place.ground == Ground.GUEST ? 1 : 0;
-    guestsBaseRate += place.ground == Ground.GUEST ? place.baseBytesPerSecond : 0;
+  @Override
+  public void book(Session session, long nowUs) {
+    AdmissionState place = session.place();
+    kept.remove(session.viewer);
+    provisional.add(session);
+    place.unserved = isUnserved(session, place, nowUs);
+    count(place, 1);
+    if (!place.priced) {
+      grade(place);
+    }
+  }
+
+  @Override
+  public void release(Session session) {
+    provisional.remove(session);
+    count(session.place(), -1);
+  }
+
+  /** Gives a booked place another rate. */
+  void reprice(AdmissionState place, double rate) {
+    count(place, -1);
+    place.baseBytesPerSecond = rate;
+    count(place, 1);
+  }
+
+  private void count(AdmissionState place, int sign) {
+    viewers += sign;
+    baseRate += sign * place.baseBytesPerSecond;
+    unserved += place.unserved ? sign : 0;
+    stranded += place.ground == Ground.STRANDED ? sign : 0;
+    unconfirmed += place.ground == Ground.UNCONFIRMED ? sign : 0;
+    guests += place.ground == Ground.GUEST ? sign : 0;
+    guestsBaseRate += place.ground == Ground.GUEST ? sign * place.baseBytesPerSecond : 0;
+  }
+
+  private void grade(AdmissionState place) {
     place.baseOnly =
         place.ground == Ground.UNCONFIRMED
             && unconfirmed > Math.ceil(places * UNCONFIRMED_SHARP_SHARE);
-    return place;
-  }
-
-  /** The same for a viewer who may be short of base layer. */
-  AdmissionState book(Session session, AdmissionState place, long nowUs) {
-    unserved += isUnserved(session, place, nowUs) ? 1 : 0;
-    return book(place);
   }
 
   /** Dismisses unconfirmed viewers, the newest first, while base layers take more than this. */
-  void makeRoom(double mostBaseRate) {
-    if (unconfirmed > 0) {
-      dismiss(Ground.UNCONFIRMED::equals, mostBaseRate, "a failover needs this viewer's place");
-    }
-  }
-
-  /** The same for viewers on any ground. They try other sites, and then wait in line. */
-  void shed(double mostBaseRate) {
-    dismiss(_ -> true, mostBaseRate, "the site's other machines had given this place away");
-  }
-
-  private void dismiss(Predicate<Ground> whom, double mostBaseRate, String cause) {
-    if (baseRate <= mostBaseRate) {
+  void makeRoom(Roster roster, double mostBaseRate) {
+    if (unconfirmed == 0 || baseRate <= mostBaseRate) {
       return;
     }
     for (Session session : roster.sessions().reversed()) {
-      Ground ground = session.place().ground;
-      if (baseRate > mostBaseRate && whom.test(ground)) {
-        counted--;
-        unconfirmed -= ground == Ground.UNCONFIRMED ? 1 : 0;
-        baseRate -= session.place().baseBytesPerSecond;
-        roster.dismiss(session, Goodbye.of(Reason.FULL, cause));
+      if (baseRate > mostBaseRate && session.place().ground == Ground.UNCONFIRMED) {
+        roster.dismiss(session, Goodbye.of(Reason.FULL, "a failover needs this viewer's place"));
       }
     }
   }
 
   /**
-   * Counts the places anew if somebody has left, or it is time, and moves each to its best ground.
+   * If it is time, moves each place to its best ground, and adds all up anew, so that rounding does
+   * not mount. Returns whether it was.
    *
    * @param freeAtSiblings while the site as a whole has places, no viewer is past its capacity
    */
-  void review(long freeAtSiblings, long nowUs) {
-    int tolerated = roster.size() > MOST_RECOUNTED ? roster.size() / UNCOUNTED_ONE_IN : 0;
-    if (nowUs < reviewAtUs && Math.abs(counted - roster.size()) <= tolerated) {
-      return;
+  boolean review(Roster roster, long freeAtSiblings, long nowUs) {
+    kept.expire(nowUs);
+    if (nowUs < reviewAtUs) {
+      return false;
     }
     reviewAtUs = nowUs + REVIEW_EVERY_US;
+    kept.dropThoseElsewhere(watch, nowUs);
     boolean nowhereElse = !watch.roomForNewcomers();
     List<Count> counts = runner.inParts(roster.sessions(), part -> Count.of(part, nowUs));
-    counted = counts.stream().mapToInt(Count::residents).sum();
+    viewers = counts.stream().mapToInt(Count::residents).sum();
     stranded = 0;
     unconfirmed = 0;
     guests = 0;
     unserved = counts.stream().mapToInt(Count::unserved).sum();
     guestsBaseRate = 0;
     baseRate = counts.stream().mapToDouble(Count::baseRate).sum();
-    long vacancies = places + freeAtSiblings - counted;
+    long vacancies = places + freeAtSiblings - viewers;
     for (Count count : counts) {
       for (Session session : count.others) {
         AdmissionState place = session.place();
@@ -168,9 +195,12 @@ final class Occupancy {
               vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, nowhereElse),
               nowUs);
         }
-        book(session, place, nowUs);
+        place.unserved = isUnserved(session, place, nowUs);
+        count(place, 1);
+        grade(place);
       }
     }
+    return true;
   }
 
   /**

@@ -55,6 +55,11 @@ final class OwnCondition {
         : SiteReport.brief(condition, open, heardViewers);
   }
 
+  /** Makes the next report one that names the viewers. */
+  void nameViewersNext() {
+    naming = false;
+  }
+
   /** Whether it has viewers, or had some lately, and hears none of them. */
   boolean isUnheard(long nowUs) {
     return nowUs < unheardUntilUs;

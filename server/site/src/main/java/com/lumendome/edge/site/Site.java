@@ -3,6 +3,7 @@ package com.lumendome.edge.site;
 import com.lumendome.auction.Allocator;
 import com.lumendome.config.SiteSpec;
 import com.lumendome.control.ControlView;
+import com.lumendome.control.Format;
 import com.lumendome.edge.site.link.LinkBudget;
 import com.lumendome.edge.site.link.MachineShare;
 import com.lumendome.edge.site.link.NetworkRate;
@@ -18,6 +19,7 @@ import com.lumendome.edge.site.neighbors.NeighborWatch;
 import com.lumendome.edge.site.neighbors.SiblingDetour;
 import com.lumendome.edge.site.neighbors.SiblingLoads;
 import com.lumendome.edge.site.neighbors.SiteLists;
+import com.lumendome.edge.site.neighbors.SiteReport;
 import com.lumendome.edge.site.neighbors.SiteReport.Offer;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.edge.site.session.Agenda;
@@ -58,6 +60,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -123,6 +126,7 @@ public final class Site implements PeerMachine {
   /** An empty site has no session that would show it to be cut off. */
   private boolean reachesRegistrars = true;
 
+  private BooleanSupplier siblingsReadPlaces = () -> true;
   private boolean hasHeardRegistrars;
   private Fitness fitness = Fitness.FIT;
   private boolean warming;
@@ -147,14 +151,14 @@ public final class Site implements PeerMachine {
     int withReserve = (int) (config.capacity() * (1 + SiteSpec.FAILOVER_RESERVE));
     relay = new TraceRelay(config.traceGroups(), ports.peers(), withReserve);
 
-    roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()));
-
     detour = new SiblingDetour(ports.peers(), config.seats().groups().getFirst());
     watch = new NeighborWatch(detour, nowUs);
+    Occupancy held = new Occupancy(watch, ports.runner());
+    roster = new Roster(budget, seats, NetworkRate.sampleStride(config.capacity()), held);
     siblings = new SiblingLoads(detour, watch);
     siteLists = new SiteLists(config.id(), config.neighbors(), watch);
     condition = new OwnCondition(roster, ports.runner());
-    admission = new Admission(config, roster, watch, siblings, capacity, cpu, ports.runner());
+    admission = new Admission(config, roster, held, watch, siblings, capacity, cpu);
     admission.resize(share);
     BaseRates baseRates = new BaseRates(ports.library(), config.usualShow());
     paces = new Paces(ports.library());
@@ -197,6 +201,7 @@ public final class Site implements PeerMachine {
     if (session.hello.can(Ability.STANDBY)) {
       standbys.dismiss(session, Reason.IDLE, cause);
     } else {
+      arrivals.keepPlaceOf(session, clearedAtUs);
       roster.dismiss(session, Goodbye.of(Reason.IDLE, cause));
     }
   }
@@ -302,7 +307,7 @@ public final class Site implements PeerMachine {
 
   private void rest(Session session, long nowUs) {
     if (admission.isParted()) {
-      line.keepPlaceOf(session, nowUs);
+      arrivals.keepPlaceOf(session, nowUs);
     }
     arrivals.rest(session, nowUs);
   }
@@ -331,7 +336,7 @@ public final class Site implements PeerMachine {
   /** The connection has ended. */
   public void closed(Session session) {
     standbys.end(session.inUse());
-    line.keepPlaceOf(session.inUse(), clearedAtUs);
+    arrivals.keepPlaceOf(session.inUse(), clearedAtUs);
     roster.release(session.inUse());
   }
 
@@ -354,6 +359,11 @@ public final class Site implements PeerMachine {
   /** Takes deletes of traces from this copy of the control log. */
   public void followErasures(ControlView log) {
     relay.follow(log);
+  }
+
+  /** Sends its siblings nothing that this log's format does not allow. At first it sends all. */
+  public void followFormat(ControlView log) {
+    siblingsReadPlaces = () -> log.has(Format.OF_0_8);
   }
 
   /** Replaces the groups of trace stores that take uploads. */
@@ -598,18 +608,27 @@ public final class Site implements PeerMachine {
     seats.tick(nowUs);
     claims.tick(nowUs);
     relay.tick(nowUs);
-    if (watch.tick(nowUs)) {
+    boolean reportDue = watch.tick(nowUs);
+    network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
+    if (admission.review(seats.firstGroupAnswers(nowUs), network.carriedBytesPerSecond(), nowUs)) {
+      // They are on their way to a sibling, which must not think that they bring a place.
+      condition.nameViewersNext();
+      reportDue = true;
+    }
+    if (reportDue) {
       long lateUs = Math.max(cpu.lateUs(), watch.heldUpUs());
       siteLists.update(cutOff);
       detour.callTheMissing(watch);
-      watch.report(condition.report(offer(), draining, cutOff, lateUs, nowUs), nowUs);
-      line.tellSiblings();
+      SiteReport report = condition.report(offer(), draining, cutOff, lateUs, nowUs);
+      if (siblingsReadPlaces.getAsBoolean()) {
+        admission.tellSiblingsOfTheUnheard(report);
+      }
+      watch.report(report, nowUs);
     }
+    admission.tellSiblings(reportDue);
     standbys.vouchFor(watch.vouchedFor(), nowUs);
     long drainTakesUs = roster.size() * budget.length.us() / drainStep();
     grace.tick(draining && watch.roomForDisplaced(), drainTakesUs, nowUs);
-    network.tick(roster::sampledPaths, roster.size(), clearing.baseBytesPerSecond(), nowUs);
-    admission.review(seats.firstGroupAnswers(nowUs), network.carriedBytesPerSecond(), nowUs);
     line.tick(nowUs);
     pictureLimit = capacity.pictureLimit(ports.allocator().price() > 0);
     paces.tick(capacity.limit(), shards.seated() > 0 && !cutOff, reachesRegistrars, nowUs);
@@ -654,6 +673,7 @@ public final class Site implements PeerMachine {
         capacity.limit(),
         meter.linkRate(),
         meter.baseRate(),
+        admission.bookedRate(),
         meter.grantedRate(),
         ports.allocator().price(),
         shards.sum(shard -> shard.counts().baseMisses()),
@@ -706,7 +726,7 @@ public final class Site implements PeerMachine {
 
   private void review(Session session, long nowUs) {
     if (Roster.hasFallenSilent(session, nowUs)) {
-      line.keepPlaceOf(session, nowUs);
+      arrivals.keepPlaceOf(session, nowUs);
     }
     roster.review(session, nowUs);
   }

@@ -10,7 +10,8 @@ import com.lumendome.edge.steering.SteeringStatus;
  * @param linkRate what the link, or this machine's share of it, can carry after framing, TLS and
  *     TCP/IP
  * @param capacityRate what the site can send at present; see {@link Capacity}
- * @param recentLinkRate the mean of {@code linkRate} over the time of the next two rates
+ * @param recentLinkRate the mean of {@code linkRate} over the time of the base and granted rates
+ * @param bookedBaseRate what its viewers' base layers take when all play, as admission counts them
  * @param price see {@link com.lumendome.auction.Allocator#price()}
  * @param baseMisses segments whose base layer was still unsent at its deadline, since the start
  * @param shortTicks ticks that sold less than the link, because CPU was short
@@ -30,6 +31,7 @@ public record SiteStatus(
     Capacity.Limit limitedBy,
     double recentLinkRate,
     double baseRate,
+    double bookedBaseRate,
     double grantedRate,
     double price,
     long baseMisses,

@@ -19,14 +19,24 @@ public record Thresholds(int places, int reserve, double baseRate, int machines)
   /** Even in overload a tenth of the rate stays free, so that empty buffers can fill. */
   static final double MAX_BASE_SHARE = 0.9;
 
+  /**
+   * A tick of a very narrow link holds only a piece of a base layer, so every tick has a burst,
+   * with its packet, its beat and the piece's head. Below 0.7 Mbps these take more than that tenth.
+   */
+  private static final double EVERY_TICKS_BURST = 194 * 1e6 / LinkBudget.TICK_US;
+
+  /** The share that one last viewer of a lost machine may bring the base layers up to. */
+  private static final double MAX_SHARE_WITH_THE_LAST = 0.95;
+
   /** Of a base layer. Sums of rates are rounded, and must not fall just short of a whole one. */
   private static final double ROUNDING = 1e-3;
 
   public static Thresholds of(MachineShare share) {
+    double rate = share.rate() * LinkBudget.PAYLOAD_SHARE;
     return new Thresholds(
         share.places(),
         (int) Math.round(share.places() * SiteSpec.FAILOVER_RESERVE),
-        share.rate() * LinkBudget.PAYLOAD_SHARE * MAX_BASE_SHARE,
+        Math.clamp(rate - EVERY_TICKS_BURST, 0, rate * MAX_BASE_SHARE),
         share.machines());
   }
 
@@ -48,14 +58,25 @@ public record Thresholds(int places, int reserve, double baseRate, int machines)
     return machines == 1 ? baseRate : Math.min(baseRate, (Math.max(1, viewers) + ROUNDING) * each);
   }
 
+  /**
+   * What it may take with one more of a lost sibling's viewers. Where shows differ, the room for
+   * the last of those can be in pieces at several machines, so each lets one reach past its limit.
+   */
+  double rateWithTheLast(double each) {
+    return Math.min(baseRate + each, utmostRate());
+  }
+
+  /** What its base layers never pass, whoever that last viewer is. */
+  double utmostRate() {
+    return machines > 2 ? baseRate * MAX_SHARE_WITH_THE_LAST / MAX_BASE_SHARE : baseRate;
+  }
+
   /** The base layers of the whole site that fit once it has lost a machine. */
   double carriedByTheRest() {
     return baseRate * Math.max(1, machines - 1);
   }
 
-  /**
-   * What it may take beside a silent sibling that had this much, and may have been far from full.
-   */
+  /** What it may take beside silent or drained siblings that had this much, which may be little. */
   double rateBeside(double silentRate, double each) {
     double whole = Math.min(baseRate, (Math.floor(baseRate / each) + ROUNDING) * each);
     double survivable = survivableRate(each);

@@ -1,23 +1,18 @@
 package com.lumendome.edge.site;
 
 import com.lumendome.edge.site.neighbors.NeighborWatch;
-import com.lumendome.edge.site.neighbors.SiblingLoads;
-import com.lumendome.edge.site.session.AdmissionState;
-import com.lumendome.edge.site.session.AdmissionState.Ground;
 import com.lumendome.edge.site.session.Roster;
 import com.lumendome.edge.site.session.Session;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.YourTurn;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The viewers that have found no place here or anywhere else. A place that comes free is kept for
- * the one that has waited longest, which is <em>called</em>. See journal/waiting-line.md.
+ * The viewers that have found no place here or anywhere else. Room that comes free is kept for the
+ * one that has waited longest, which is <em>called</em> once it is enough. See
+ * journal/waiting-line.md.
  */
 final class WaitingLine {
   /** As many as the site holds standbys. Any more get a place only when nobody is called. */
@@ -25,9 +20,6 @@ final class WaitingLine {
 
   /** A client that cannot be called asks again within 1.2 s. */
   private static final long KEPT_US = 1_300_000;
-
-  /** A page that is reloaded is back within this time. */
-  private static final long RELOAD_US = 5_000_000;
 
   /** A player at the show's end has this long to save its last trace chunk. */
   private static final long LAST_UPLOAD_US = 3_000_000;
@@ -42,11 +34,13 @@ final class WaitingLine {
   /** By viewer, the longest waiting first. */
   private final SequencedMap<String, Waiter> line = new LinkedHashMap<>();
 
-  /** Those in line that had a place, and some that have left it since. */
-  private final List<Waiter> kept = new ArrayList<>();
-
+  private long calls;
   private int called;
   private double calledBaseRate;
+
+  /** Somebody waits for whom there is no room yet, and all that comes free adds up for it. */
+  private boolean blocked;
+
   private long sweepAtUs = Long.MIN_VALUE;
 
   private static final class Waiter {
@@ -56,27 +50,19 @@ final class WaitingLine {
     /** Without a connection, it has given up after this. */
     long expectedByUs;
 
-    /** A free place is kept for it, which it may take before it is called. */
-    boolean isNext;
+    /** The latest of the line's {@link #calls} that has found room for it. */
+    long nextInCall = -1;
 
     long calledAtUs = NOT_CALLED;
-
-    /** It had a place in the site, until its connection or its machine failed. */
-    boolean hadPlace;
-
-    /** It has left a machine that is cut off, most likely for a sibling, and counts in the site. */
-    boolean isAway;
 
     Waiter(Session refused, double baseRate, long askedAtUs) {
       this.refused = refused;
       this.baseRate = baseRate;
-      expectedByUs = askedAtUs + RELOAD_US;
+      expectedByUs = askedAtUs + Admission.RELOAD_US;
     }
 
     boolean isGone(long nowUs) {
-      return (refused.inUse().open() && !isAway)
-          ? nowUs - KEPT_US > calledAtUs
-          : nowUs > expectedByUs;
+      return refused.inUse().open() ? nowUs - KEPT_US > calledAtUs : nowUs > expectedByUs;
     }
   }
 
@@ -93,89 +79,42 @@ final class WaitingLine {
     }
   }
 
-  /** A connection is ending. If that was unasked, its place or its turn is kept a while. */
-  void keepPlaceOf(Session session, long nowUs) {
+  /** For a viewer whose turn had come, or that has a place and lacks only this much more. */
+  void joinFirst(Session refused, double baseRate, long nowUs) {
+    if (line.containsKey(refused.viewer)) {
+      join(refused, baseRate, nowUs);
+    } else {
+      line.putFirst(refused.viewer, new Waiter(refused, baseRate, nowUs));
+    }
+  }
+
+  /** A connection is ending. If its viewer waits, its turn is kept a while. */
+  void keepTurnOf(Session session, long nowUs) {
     Waiter waiter = line.get(session.viewer);
     if (waiter != null && waiter.refused.inUse().equals(session)) {
-      waiter.expectedByUs = Math.max(waiter.expectedByUs, nowUs + RELOAD_US);
-    } else if ((!line.isEmpty() || admission.isParted() || wouldRefuseItAgain())
-        && session.equals(roster.of(session.viewer))
-        && session.place().ground != Ground.GUEST
-        && !Roster.isSent(session)
-        && !hasStoppedWatching(session)) {
-      keep(session, nowUs);
+      waiter.expectedByUs = Math.max(waiter.expectedByUs, nowUs + Admission.RELOAD_US);
     }
-  }
-
-  /** Puts a viewer that has a place, and cannot use it now, ahead of all who have none. */
-  void keep(Session session, long nowUs) {
-    Waiter waiter = new Waiter(session, session.place().baseBytesPerSecond, nowUs);
-    waiter.hadPlace = true;
-    waiter.isAway = admission.isParted();
-    if (waiter.isAway) {
-      waiter.expectedByUs = nowUs + SiblingLoads.LAST_WORD_US;
-    }
-    line.putFirst(session.viewer, waiter);
-    kept.add(waiter);
-  }
-
-  /** After a failover, the site holds more viewers than it would admit. */
-  private boolean wouldRefuseItAgain() {
-    return !admission.isOverworked() && !admission.hasPlaces(0, 0);
-  }
-
-  /** Tells the siblings how full this machine is, with the places that it keeps. */
-  void tellSiblings() {
-    kept.removeIf(waiter -> !isInLine(waiter));
-    admission.tellSiblings(kept.size(), kept.stream().mapToDouble(it -> it.baseRate).sum());
   }
 
   boolean holds(String viewer) {
     return line.containsKey(viewer);
   }
 
-  private boolean isInLine(Waiter waiter) {
-    return waiter.equals(line.get(waiter.refused.viewer));
-  }
-
-  /** A player that has reached the end, or is leaving, stands still and bids for nothing. */
-  private static boolean hasStoppedWatching(Session session) {
-    return session.bid() != null
-        && session.playhead().paused()
-        && session.bid().windows().isEmpty();
-  }
-
-  /** Takes the rate of the show that the viewer asks for now. */
-  @Nullable AdmissionState placeKeptFor(String viewer, double baseRate, long nowUs) {
-    Waiter waiter = line.get(viewer);
-    if (waiter == null || !waiter.hadPlace || waiter.isGone(nowUs)) {
-      return null;
-    }
-    waiter.refused.place().baseBytesPerSecond = baseRate;
-    return waiter.refused.place();
-  }
-
   void leave(String viewer) {
     line.remove(viewer);
   }
 
-  /** Whether this viewer would take no place that is kept for another. A failover never waits. */
+  /** Whether this viewer would take no room that is kept for another. A failover never waits. */
   boolean letsPass(String viewer, double baseRate, long nowUs) {
     call(nowUs);
     Waiter own = line.get(viewer);
-    return called == 0
-        || (own != null && own.isNext)
-        || admission.hasPlaces(called + 1, calledBaseRate + baseRate)
-        || watch.anyInTrouble(watch.lateSitesOf(viewer));
+    return line.isEmpty()
+        || (own != null && own.nextInCall == calls)
+        || (!blocked && admission.hasPlaces(called + 1, calledBaseRate + baseRate))
+        || admission.passesTheLine(viewer);
   }
 
   void tick(long nowUs) {
-    for (Waiter waiter : kept) {
-      if (waiter.isGone(nowUs)) {
-        line.remove(waiter.refused.viewer, waiter);
-      }
-    }
-    kept.removeIf(waiter -> !isInLine(waiter));
     call(nowUs);
     if (nowUs >= sweepAtUs) {
       sweepAtUs = nowUs + SWEEP_EVERY_US;
@@ -189,27 +128,30 @@ final class WaitingLine {
 
   /** Keeps the free places for the first in line, and calls them unless the site is behind. */
   private void call(long nowUs) {
+    calls++;
     called = 0;
     calledBaseRate = 0;
+    blocked = false;
     for (Iterator<Waiter> waiters = line.values().iterator(); waiters.hasNext(); ) {
       Waiter next = waiters.next();
-      double rate = calledBaseRate + next.baseRate;
-      if (!admission.hasPlaces(called + 1, rate)) {
-        return;
-      }
-      if (next.isGone(nowUs) || watch.servedByWellSite(next.refused.viewer)) {
+      if (next.isGone(nowUs)
+          || !admission.couldEverHold(next.baseRate)
+          || watch.servedByWellSite(next.refused.viewer)) {
         waiters.remove();
         continue;
       }
+      if (!admission.hasPlaces(called + 1, calledBaseRate + next.baseRate)) {
+        blocked = true;
+        return;
+      }
       called++;
       calledBaseRate += next.baseRate;
-      next.isNext = true;
+      next.nextInCall = calls;
       if (admission.isBehind()) {
         continue;
       }
       Session standby = next.refused.inUse();
       if (next.calledAtUs == NOT_CALLED
-          && !next.isAway
           && standby.open()
           && next.refused.hello.can(Ability.QUEUE)) {
         standby.outbox.sendNow(new YourTurn());

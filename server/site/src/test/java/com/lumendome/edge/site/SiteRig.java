@@ -65,23 +65,21 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
   static final int SEGMENTS = 600;
   private static final long BID_EVERY_US = 250_000;
 
-  private static final SegmentIndex INDEX =
-      new SegmentIndex(
-          IntStream.range(0, Grid.LEVELS * Grid.TILES)
-              .map(entry -> entry / Grid.TILES)
-              .mapToObj(
-                  level ->
-                      new SegmentIndex.Entry(
-                          Grid.sphereBytes(level) / Grid.TILES, 30 + 3 * level, Digest.ZERO))
-              .toList());
+  private static final SegmentIndex INDEX = indexAt(1);
   private static final Catalog CATALOG =
       Catalog.of("encore", 1, Collections.nCopies(SEGMENTS, INDEX.digest()));
   static final Digest SHOW = CATALOG.manifest().id();
-  private static final Bytes BYTES = new Bytes(ByteBuffer.allocate(200_000));
+  static final Bytes BYTES = new Bytes(ByteBuffer.allocate(200_000));
+
+  /** The show that new viewers ask for: {@link #SHOW}, or the other. */
+  Digest wanted = SHOW;
+
+  ScaledShow other = ScaledShow.HALF;
 
   public final Site site;
   final List<Tick> ticks = new ArrayList<>();
   public final List<byte[]> toNeighbors = new ArrayList<>();
+  final List<String> addressees = new ArrayList<>();
   Set<Ability> abilities = Set.of();
   boolean startsPaused;
   Sale sale = Sale.PLAIN;
@@ -146,7 +144,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
       Hello hello =
           new Hello(counter, viewers.size(), need, 10, playhead(), new LinkReport(0, 0, 0))
               .with(abilities);
-      session = site.open(this, name, SHOW, hello, nowUs);
+      session = site.open(this, name, wanted, hello, nowUs);
       viewers.add(this);
     }
 
@@ -271,6 +269,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
                 requests.add(message);
               } else if (to.startsWith("s")) {
                 toNeighbors.add(message);
+                addressees.add(to);
               } else if (to.startsWith("t")
                   && TraceCodec.decode(message) instanceof TraceMessage.Upload(Entry.Chunk chunk)) {
                 uploadsHeard++;
@@ -284,6 +283,19 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     site = new Site(config, ports, nowUs);
     machines.put(id, this);
     registrar = earlier == null ? new Registrar(map, this::fromRegistrar, 0) : earlier.registrar;
+  }
+
+  static SegmentIndex indexAt(double byteScale) {
+    return new SegmentIndex(
+        IntStream.range(0, Grid.LEVELS * Grid.TILES)
+            .map(entry -> entry / Grid.TILES)
+            .mapToObj(
+                level ->
+                    new SegmentIndex.Entry(
+                        (int) (Grid.sphereBytes(level) * byteScale) / Grid.TILES,
+                        30 + 3 * level,
+                        Digest.ZERO))
+            .toList());
   }
 
   private void fromRegistrar(String to, byte[] message) {
@@ -358,7 +370,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
 
   @Override
   public @Nullable Show show(Digest id) {
-    return hasShow ? this : null;
+    return !hasShow ? null : id.equals(SHOW) || !id.equals(other.id()) ? this : other;
   }
 
   @Override

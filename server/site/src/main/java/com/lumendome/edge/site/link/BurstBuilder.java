@@ -82,10 +82,10 @@ public final class BurstBuilder {
 
   /**
    * A head cannot be cut, so it may overrun the viewer's queue, but never the site's tick. On a
-   * very narrow link, what no tick could hold is sent all the same, and the next ones pay.
+   * very narrow link, what no tick is sure to hold is sent all the same, and the next ones pay.
    */
   public boolean siteHasRoom(int bytes) {
-    return bytes <= budget.left() || (budget.left() > 0 && budget.exceedsATick(bytes));
+    return bytes <= budget.left() || (budget.left() > 0 && budget.mayExceedEveryTick(bytes));
   }
 
   public boolean siteMayGrant(int bytes) {

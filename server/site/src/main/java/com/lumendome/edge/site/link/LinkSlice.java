@@ -70,8 +70,9 @@ public final class LinkSlice {
     return mayGrant(SiteCodec.tileHeadBytes(0) + 1);
   }
 
-  boolean exceedsATick(int bytes) {
-    return bytes > tick.bytesPerSecond() * tick.length.us() / 1e6;
+  /** Half of a tick may go to the overhead of earlier ones, so only the other half is sure. */
+  boolean mayExceedEveryTick(int bytes) {
+    return 2 * bytes > tick.bytesPerSecond() * tick.length.us() / 1e6;
   }
 
   boolean mayGrant(int bytes) {

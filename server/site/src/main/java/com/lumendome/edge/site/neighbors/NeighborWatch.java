@@ -5,6 +5,7 @@ import com.lumendome.edge.site.neighbors.SiteReport.Condition;
 import com.lumendome.edge.site.neighbors.SiteReport.Room;
 import com.lumendome.machine.Peers;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -66,6 +67,9 @@ public final class NeighborWatch {
     /** The recent reports that name its viewers, newest first. */
     final ArrayDeque<Roll> rolls = new ArrayDeque<>();
 
+    /** Null unless it is a sibling that tells of such viewers. */
+    long @Nullable [] unheardKeys;
+
     @Nullable SiteReport last;
     long heardAtUs = awakeUs;
     long wellAtUs = LONG_AGO;
@@ -91,6 +95,15 @@ public final class NeighborWatch {
     /** Those whom it has stopped hearing, or has room for and may never have heard. */
     int unheard(SiteReport report) {
       return Math.max(Math.max(most, mostBefore), report.offer.capacity()) - report.heardViewers;
+    }
+
+    /** A sibling may have given away the place of one that it named a moment ago. */
+    boolean hasHad(long viewer) {
+      if (unheardKeys == null) {
+        return rolls.stream().anyMatch(it -> it.report.lists(viewer));
+      }
+      return Arrays.binarySearch(unheardKeys, viewer) >= 0
+          || (!rolls.isEmpty() && rolls.getFirst().report.lists(viewer));
     }
 
     boolean lost() {
@@ -131,6 +144,7 @@ public final class NeighborWatch {
 
   void changeSiblings(List<String> latest) {
     siblings = latest;
+    sites.forEach((id, site) -> site.unheardKeys = latest.contains(id) ? site.unheardKeys : null);
   }
 
   /** Takes the sites that are not its neighbors, and whose neighbor it is not. */
@@ -259,10 +273,29 @@ public final class NeighborWatch {
     return site.last == null || site.last.offer.room() == Room.NEWCOMERS;
   }
 
-  /** The sites that have had this viewer lately. */
+  /** Takes the viewers whose places a sibling holds besides those that its report names. */
+  void holdsUnheard(String sibling, long[] sortedKeys) {
+    watched(sibling).unheardKeys = sortedKeys;
+  }
+
+  /**
+   * The siblings that hold a place for this viewer, and the other sites that have had it lately.
+   */
   public List<String> lateSitesOf(String viewer) {
     long key = ViewerKey.of(viewer);
-    return where(site -> site.rolls.stream().anyMatch(it -> it.report.lists(key)));
+    return where(site -> site.hasHad(key));
+  }
+
+  /** How many newcomers that site admits when it is empty, by its last report. */
+  int placesOf(String id) {
+    SiteReport report = watched(id).last;
+    return report == null ? 0 : report.offer.capacity();
+  }
+
+  /** By its last report, however old that is. */
+  boolean wasDraining(String id) {
+    SiteReport report = watched(id).last;
+    return report != null && report.condition == Condition.DRAINING;
   }
 
   public boolean anyInTrouble(List<String> ids) {

@@ -52,7 +52,7 @@ public final class SiteReport {
 
   final Condition condition;
   public final Offer offer;
-  final int heardViewers;
+  public final int heardViewers;
   private final long[] keys;
 
   private SiteReport(Condition condition, Offer offer, int heardViewers, long[] keys) {
@@ -119,11 +119,11 @@ public final class SiteReport {
     return out.array();
   }
 
-  boolean namesViewers() {
+  public boolean namesViewers() {
     return keys.length == heardViewers;
   }
 
-  boolean lists(long viewer) {
+  public boolean lists(long viewer) {
     return Arrays.binarySearch(keys, viewer) >= 0;
   }
 }

@@ -7,6 +7,8 @@ public final class AdmissionState {
   /** After so long on the base layer alone, a viewer is better off trying elsewhere again. */
   private static final long BASE_ONLY_STAY_US = 10_000_000;
 
+  public static final long FIRM = Long.MAX_VALUE;
+
   public enum Ground {
     /** It is within the site's capacity. */
     RESIDENT,
@@ -30,6 +32,21 @@ public final class AdmissionState {
 
   public double baseBytesPerSecond;
   public boolean baseOnly;
+
+  /** Whether the viewer counts as short of base layer. */
+  public boolean unserved;
+
+  /** Its rate is that of a manifest, and no guess. From then on it grows only as any other may. */
+  public boolean priced;
+
+  /** The viewer had its turn in the line, which it gets back if the guess was too low. */
+  public boolean waited;
+
+  /** A sibling that seems well had a place for the viewer when it came. */
+  public boolean brought;
+
+  /** From then on, a provisional place ends if the site holds too much. */
+  public long provisionalUntilUs = FIRM;
 
   public AdmissionState(
       Ground ground, List<String> lateSites, double baseBytesPerSecond, long nowUs) {

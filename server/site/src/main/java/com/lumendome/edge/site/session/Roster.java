@@ -36,12 +36,21 @@ public final class Roster {
   private final List<MediaSession> streams = new ArrayList<>();
   private final LinkedHashMap<String, Allowances> allowances = new LinkedHashMap<>();
   private final HeldGoodbyes goodbyes = new HeldGoodbyes();
+  private final Ledger ledger;
   private boolean untidy;
+
+  /** Hears of each session that comes and goes, so no way in or out can pass the books by. */
+  public interface Ledger {
+    void book(Session session, long nowUs);
+
+    void release(Session session);
+  }
 
   public record Allowances(BaseAllowance base, UploadAllowance uploads) {}
 
   /** One viewer in {@code sampleStride} is among the {@link #sampledPaths}. */
-  public Roster(LinkBudget budget, SeatKeeper seats, int sampleStride) {
+  public Roster(LinkBudget budget, SeatKeeper seats, int sampleStride, Ledger ledger) {
+    this.ledger = ledger;
     this.sampleStride = sampleStride;
     this.budget = budget;
     this.seats = seats;
@@ -55,7 +64,9 @@ public final class Roster {
     return byViewer.get(viewer);
   }
 
-  public void add(Session session) {
+  public void add(Session session, AdmissionState place, long nowUs) {
+    session.admit(place);
+    ledger.book(session, nowUs);
     byViewer.put(session.viewer, session);
     sessions.add(session);
     if (session.viewer.hashCode() % sampleStride == 0) {
@@ -180,7 +191,9 @@ public final class Roster {
     }
     session.end();
     untidy = true;
-    byViewer.remove(session.viewer, session);
+    if (byViewer.remove(session.viewer, session)) {
+      ledger.release(session);
+    }
     if (session.seat() != null) {
       seats.drop(session.seat());
     }
@@ -219,7 +232,7 @@ public final class Roster {
   }
 
   /** Whether the site has asked it to go elsewhere. */
-  public static boolean isSent(Session session) {
+  private static boolean isSent(Session session) {
     return session.askedToLeave() || session.residence().isMoving();
   }
 

@@ -198,7 +198,7 @@ public final class Session {
     return following;
   }
 
-  public void admit(AdmissionState given) {
+  void admit(AdmissionState given) {
     place = given;
   }
 
