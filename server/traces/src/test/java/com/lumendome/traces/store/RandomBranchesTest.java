@@ -34,6 +34,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -57,6 +58,7 @@ class RandomBranchesTest {
     final Entry.Chunk chunk;
     long lastBeganUs;
     long savedUploadBeganUs = Long.MIN_VALUE;
+    int savedIn;
     boolean saved;
     boolean restoredAway;
 
@@ -70,15 +72,15 @@ class RandomBranchesTest {
     final long beganUs;
     final List<Uploaded> covered;
 
-    /** The viewers whose chunks two stores had when it began. */
-    final Set<String> onTwoStores;
+    /** The chunks, each in its generation, that two stores had when it began. */
+    final Set<Digest> onTwoStores;
 
     long returnedUs = Long.MAX_VALUE;
     boolean proposed;
     @Nullable EntryName committedBy;
     boolean succeeded;
 
-    Deletion(Digest show, long beganUs, List<Uploaded> covered, Set<String> onTwoStores) {
+    Deletion(Digest show, long beganUs, List<Uploaded> covered, Set<Digest> onTwoStores) {
       this.show = show;
       this.beganUs = beganUs;
       this.covered = covered;
@@ -141,13 +143,15 @@ class RandomBranchesTest {
       Uploaded upload = again ? any(uploads) : uploads.getLast();
       long beganUs = group.nowUs;
       upload.lastBeganUs = beganUs;
+      int generation = group.relay.generation(upload.chunk.show(), upload.chunk.viewer());
       group
           .upload(upload.chunk)
           .thenAccept(
               result -> {
-                if (result == UploadResult.SAVED) {
-                  upload.saved = true;
-                  upload.savedUploadBeganUs = Math.max(beganUs, upload.savedUploadBeganUs);
+                if (result == UploadResult.SAVED && beganUs >= upload.savedUploadBeganUs) {
+ upload.saved = true;
+ upload.savedUploadBeganUs = beganUs;
+ upload.savedIn = generation;
                   upload.restoredAway = false;
                 }
               });
@@ -205,8 +209,9 @@ class RandomBranchesTest {
     group.run(0.05);
     checkKept(copies().keySet());
     cluster.putBack(backups.get(backup), nodes);
-    Set<String> left = copies().keySet();
-    uploads.forEach(it -> it.restoredAway |= it.saved && !left.contains(it.chunk.viewer()));
+    // A copy of an earlier upload may be one that a delete covers.
+    Set<Digest> left = STORES.stream().flatMap(store -> chunksAt(store).map(Chunks::id)).collect(Collectors.toSet());
+    uploads.forEach(it -> it.restoredAway |= it.saved && !left.contains(Chunks.id(it.chunk.inGeneration(it.savedIn))));
     cluster.start(nodes);
     if (!cluster.within(2, cluster::works) && nodes.contains("r1")) {
       cluster.rebuild(random.nextBoolean() ? "r1" : null);
@@ -233,7 +238,7 @@ class RandomBranchesTest {
             show,
             group.nowUs,
             uploads.stream().filter(it -> it.saved && it.chunk.show().equals(show)).toList(),
-            copies().entrySet().stream()
+            STORES.stream().flatMap(this::chunksAt).collect(Collectors.groupingBy(Chunks::id, Collectors.counting())).entrySet().stream()
                 .filter(it -> it.getValue() >= 2)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet()));
@@ -295,14 +300,15 @@ class RandomBranchesTest {
     }
     List<String> stores = new ArrayList<>(STORES);
     Collections.shuffle(stores, random);
-    List<String> exported = new ArrayList<>();
+    List<Entry.Chunk> exported = new ArrayList<>();
     if (!group
-        .export(List.of(stores), log.lastEntry(), it -> exported.add(it.viewer()))
+        .export(List.of(stores), log.lastEntry(), exported::add)
         .isEmpty()) {
       return false;
     }
-    assertThat(exported).as("%s", story).doesNotHaveDuplicates();
-    Set<String> kept = new HashSet<>(exported);
+    List<String> viewers = exported.stream().map(Entry::viewer).toList();
+ assertThat(viewers).as("%s", story).doesNotHaveDuplicates();
+ Set<String> kept = new HashSet<>(viewers);
     // Until the stores have met again, what a restore has left on one may be in no export.
     copies()
         .forEach(
@@ -339,20 +345,16 @@ class RandomBranchesTest {
    * A chunk that a restore had already taken may return from a lost branch. If the log has been
    * rebuilt since the delete, nothing tells which of the two came first, and the chunk is kept.
    */
-  private void checkGone(Deletion deletion, ControlLog log, List<String> exported) {
+  private void checkGone(Deletion deletion, ControlLog log, List<Entry.Chunk> exported) {
     EntryName entry = deletion.committedBy;
     if (!deletion.succeeded || entry == null || log.ancestry().sharedUpTo(entry) < entry.index()) {
       return;
     }
     boolean rebuiltSince =
         log.index() / LogPosition.GENERATION > entry.index() / LogPosition.GENERATION;
-    assertThat(
-            deletion.covered.stream()
-                .filter(it -> it.lastBeganUs < deletion.beganUs)
-                .map(it -> it.chunk.viewer())
-                .filter(viewer -> !rebuiltSince || deletion.onTwoStores.contains(viewer)))
-        .as("%s: deleted, and exported", story)
-        .noneMatch(exported::contains);
+    Set<String> gone = deletion.covered.stream().filter(it -> it.lastBeganUs < deletion.beganUs).map(it -> it.chunk.viewer()).collect(Collectors.toSet());
+    assertThat(exported.stream().filter(it -> !rebuiltSince || deletion.onTwoStores.contains(Chunks.id(it))).map(Entry::viewer))
+        .as("%s: deleted, and exported", story).noneMatch(gone::contains);
   }
 
   /** By viewer, on how many disks its chunk is. */
@@ -360,10 +362,14 @@ class RandomBranchesTest {
     return STORES.stream()
         .flatMap(
             store ->
-                Ledger.chunksIn(group.disks.get(store).backup()).stream()
+                chunksAt(store)
                     .map(Entry::viewer)
                     .distinct())
         .collect(Collectors.groupingBy(viewer -> viewer, Collectors.counting()));
+  }
+
+  private Stream<Entry.Chunk> chunksAt(String store) {
+    return Ledger.chunksIn(group.disks.get(store).backup()).stream();
   }
 
   private <T> T any(List<T> choices) {
