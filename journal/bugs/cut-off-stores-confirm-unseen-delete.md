@@ -8,6 +8,6 @@
 
 **Fix.** Commands and origins name the entry with its epoch, and a store answers only if its own copy has that entry and its disk has followed that copy. Given a bare index, it first reads the log.
 
-**Cost.** One more request to a registrar for each export or delete. Before `upgrade finish`, one read of the log for each page of an export.
+**Cost.** One more request to a registrar for each export or delete.
 
 **Test.** `LostBranchTest.storesThatHaveMissedTheRestoreConfirmNoEntryOfTheRestoredLog`.

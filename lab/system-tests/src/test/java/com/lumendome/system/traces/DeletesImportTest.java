@@ -1,5 +1,10 @@
 package com.lumendome.system.traces;
 
+import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -110,6 +115,31 @@ class DeletesImportTest {
 
       assertThat(club.lumen(0, "control lost")).doesNotContain("'ann'");
       assertThat(club.lumen(0, "traces export", "--out", folder + "/out")).contains("(1 chunks)");
+    }
+  }
+
+  /** Release 0.7.0 left a group out if the operator's file lacked it. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 6})
+  void aGroupThatWasShutOutIsTakenOverUnlessThatErasesItsChunks(int generation) throws IOException {
+    try (InProcessCluster club = new InProcessCluster(folder, 1)) {
+      addSecondGroup(club, member -> member);
+      fill(club, FIRST, new ShowDelete(SHOW, 7).tombstone(), chunk(SHOW, "ann").inGeneration(7));
+      fill(club, SECOND, new ShowDelete(SHOW, generation).tombstone(), chunk(SHOW, "bob").inGeneration(generation));
+      club.start("registrar1", "registrar2", "s1", "traces1", "traces2", "traces3", "t0", "t1", "t2");
+      try (TraceClient client = new TraceClient(club.cluster())) {
+        var first = new TakeOverStores(Set.of((long) FIRST.hashCode()), Map.of(SHOW.toString(), 7));
+        soon(() -> client.erasures().commit(first));
+      }
+      soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(--take-over.*){3}"));
+
+      if (generation == 7) {
+        club.lumen(0, "upgrade finish", STOPPED, "--take-over=t0");
+        soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(traces +ready.*){6}"));
+        assertThat(club.lumen(0, "traces export", "--out", folder + "/out")).contains("(2 chunks)");
+      } else {
+        assertThat(club.lumen(3, "upgrade finish", STOPPED, "--take-over=t0")).contains("nothing was changed", SHOW.toString());
+      }
     }
   }
 

@@ -1,5 +1,7 @@
 package com.lumendome.cli.upgrade;
 
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
+import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
@@ -88,6 +90,13 @@ public final class UpgradeCommand {
         description = "A node that is not running. It must start with this release.")
     private Set<String> stopped = new HashSet<>();
 
+    @Option(
+        names = "--take-over",
+        paramLabel = "STORE",
+        split = ",",
+        description = "A store of this cluster whose group an earlier upgrade has missed.")
+    private Set<String> missed = new HashSet<>();
+
     @Mixin private JsonOption output;
 
     /** What {@code --json} prints. */
@@ -97,8 +106,17 @@ public final class UpgradeCommand {
     public Integer call() throws IOException {
       ClusterFile cluster = clusterFile.readCommitted().orRefuse("nothing was changed");
       stopped.forEach(cluster::member);
-      List<String> notes = finish(cluster, stopped, dryRun, output.words());
-      output.print(new Result(Node.VERSION, dryRun, notes), "");
+      try (TraceClient stores = new TraceClient(cluster)) {
+        List<TakeOverGroup> takeOvers = new ArrayList<>();
+        for (String store : missed) {
+          takeOvers.add(stores.planTakeOver(store));
+        }
+        List<String> notes = finish(cluster, stopped, dryRun, output.words());
+        if (!dryRun) {
+          takeOvers.forEach(stores.erasures()::commit);
+        }
+        output.print(new Result(Node.VERSION, dryRun, notes), "");
+      }
       return ExitStatus.OK;
     }
   }

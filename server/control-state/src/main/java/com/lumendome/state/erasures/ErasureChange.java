@@ -91,6 +91,9 @@ public sealed interface ErasureChange {
   record TakeOverStores(Set<Long> lineages, Map<String, Integer> generations)
       implements ErasureChange {}
 
+  /** Makes a group follow the log that a {@link TakeOverStores} has missed. */
+  record TakeOverGroup(long lineage) implements ErasureChange {}
+
   default CompletableFuture<Outcome> proposeTo(Proposer log) {
     return log.propose(Erasures.KIND, Json.write(this));
   }

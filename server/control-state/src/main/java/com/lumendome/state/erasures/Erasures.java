@@ -1,5 +1,6 @@
 package com.lumendome.state.erasures;
 
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
@@ -135,6 +136,7 @@ public final class Erasures implements ControlPart, DenialHolder {
       case RememberErased change -> alter(change.show(), it -> it.remembering(change.eras()));
       case RestoreEras change -> alter(change.show(), it -> it.restoring(change.eras()));
       case TakeOverStores change -> takeOver(change);
+      case TakeOverGroup change -> takeOver(change);
     }
     return new byte[0];
   }
@@ -152,9 +154,7 @@ public final class Erasures implements ControlPart, DenialHolder {
   }
 
   private void close(CloseGenerations change) {
-    if (!state.has(Format.OF_0_8)) {
-      throw new BadInputException(Causes.describe(FormatGate.closedTo("a show's delete")));
-    }
+    requireGate("a show's delete");
     Generations closed =
         generations.closing(change, summary().of(Digest.parse(change.show()).toString()));
     comeIntoForce();
@@ -212,6 +212,19 @@ public final class Erasures implements ControlPart, DenialHolder {
     if (!standing.inForce) {
       change.generations().forEach((show, old) -> alter(show, it -> it.inGeneration(old)));
       standing = new Standing(true, new TreeSet<>(change.lineages()), standing.shows);
+    }
+  }
+
+  private void takeOver(TakeOverGroup change) {
+    requireGate("taking a group over");
+    Set<Long> lineages = new TreeSet<>(standing.lineages);
+    lineages.add(change.lineage());
+    standing = new Standing(standing.inForce, lineages, standing.shows);
+  }
+
+  private void requireGate(String what) {
+    if (!state.has(Format.OF_0_8)) {
+      throw new BadInputException(Causes.describe(FormatGate.closedTo(what)));
     }
   }
 

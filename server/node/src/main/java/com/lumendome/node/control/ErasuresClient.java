@@ -34,7 +34,6 @@ import java.util.function.Supplier;
 public final class ErasuresClient implements ErasureLog, AutoCloseable {
   private static final String PATH = "/v1/erasures";
   private static final String GENERATIONS_PATH = PATH + "/generations";
-  private static final String POSITION_PATH = PATH + "/position";
   private static final String BANS_PATH = PATH + "/bans/";
 
   /** A registrar tries to read the log for 3 s. */
@@ -54,7 +53,6 @@ public final class ErasuresClient implements ErasureLog, AutoCloseable {
   public static void serve(Node node, ControlLog log) {
     serveRead(node, log, PATH, () -> Erasures.in(log).summary());
     serveRead(node, log, GENERATIONS_PATH, () -> Erasures.in(log).generations());
-    serveRead(node, log, POSITION_PATH, log::lastEntry);
     node.routes()
         .get(
             BANS_PATH + "{viewer}/{show}",
@@ -114,13 +112,13 @@ public final class ErasuresClient implements ErasureLog, AutoCloseable {
     }
   }
 
-  /** Registrars of release 0.7 tell no epoch, so before the gate it has none. */
   @Override
   public EntryName position() throws IOException {
-    ControlView now = view();
-    return now.has(Format.OF_0_8)
-        ? read(POSITION_PATH, EntryName.class)
-        : new EntryName(Ancestry.NO_EPOCH, now.index());
+    try {
+      return log.lastEntry();
+    } catch (LogUnavailableException e) {
+      throw unread(e);
+    }
   }
 
   @Override

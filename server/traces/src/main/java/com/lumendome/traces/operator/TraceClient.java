@@ -1,5 +1,6 @@
 package com.lumendome.traces.operator;
 
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.Json;
@@ -151,6 +152,31 @@ public final class TraceClient implements StorePages, AutoCloseable {
       return erasures.summary();
     }
     return now;
+  }
+
+  /**
+   * The change that makes a store's group follow the log, though an upgrade has missed it. It
+   * throws if the log's deletes of shows would erase chunks there, which may have come after them.
+   */
+  public TakeOverGroup planTakeOver(String store) throws IOException {
+    if (groups.stream().noneMatch(group -> group.contains(store))) {
+      throw new BadInputException(store + " is no trace store of this cluster");
+    }
+    List<String> group = new StoreGroups(groups).groupOf(store);
+    long lineage = lineage(group);
+    if (!erasures.summary().owns(lineage)) {
+      Set<String> atRisk = new TreeSet<>();
+      for (String member : group) {
+        byte[] shows = call(member, "GET", TraceServer.AT_RISK_PATH, new byte[0]);
+        atRisk.addAll(List.of(Json.read(shows, String[].class)));
+      }
+      if (!atRisk.isEmpty()) {
+        throw new IOException(
+            "nothing was changed, since %s lacks a delete of show %s, which would erase its chunks. To keep them, run its folders in a new cluster, and make a backup there"
+                .formatted(StoreGroups.name(group), String.join(" and ", atRisk)));
+      }
+    }
+    return new TakeOverGroup(lineage);
   }
 
   /** Whether the stores may have deletes that the control log has yet to take over. */

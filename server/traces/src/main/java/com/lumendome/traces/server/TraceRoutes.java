@@ -108,6 +108,7 @@ final class TraceRoutes {
         .get(TraceServer.MAPS_PATH + "{show}/{window}", Access.ORIGIN_OR_OPERATOR, this::maps)
         .post(TraceServer.DELETE_PATH, Access.OPERATOR, this::delete)
         .post(TraceServer.COUNT_PATH, Access.OPERATOR, this::count)
+        .get(TraceServer.AT_RISK_PATH, Access.OPERATOR, this::showsAtRisk)
         .get(TraceServer.SHOW_LIST_PATH, Access.OPERATOR, this::listShows)
         .get(TraceServer.GENERATIONS_PATH + "{show}", Access.NODE_OR_OPERATOR, this::generations)
         .get(show, Access.OPERATOR, this::describeShow)
@@ -178,6 +179,21 @@ final class TraceRoutes {
   private Response listShows(Request request) throws InterruptedException, ExecutionException {
     checkIntact();
     return Response.json(fromDisk(store::shows).stream().map(Digest::toString).toList());
+  }
+
+  private Response showsAtRisk(Request request) throws InterruptedException, ExecutionException {
+    ErasuresClient.awaitRead(log);
+    Erasures logged = Erasures.in(log);
+    return Response.json(
+        fromDisk(
+            () ->
+                store.shows().stream()
+                    .filter(
+                        show ->
+                            logged.countedGeneration(show) > store.deletes().generation(show)
+                                || !logged.generations().of(show).erased().isEmpty())
+                    .map(Digest::toString)
+                    .toList()));
   }
 
   private Response describeShow(Request request) throws InterruptedException, ExecutionException {

@@ -44,6 +44,9 @@ public final class TraceServer implements PeerMachine {
   public static final String SHOWS_PATH = "/v1/traces/shows/";
   public static final String LINEAGE_PATH = "/v1/traces/origin";
 
+  /** Lists the shows of which the log would erase chunks here, if it owned this disk. */
+  public static final String AT_RISK_PATH = "/v1/traces/origin/at-risk";
+
   /** Below it, a show's id gives the generations that its delete must close. Nodes may ask. */
   public static final String GENERATIONS_PATH = "/v1/traces/generations/";
 

@@ -10,7 +10,7 @@ final class Readiness {
   private static final String CATCHING_UP = "it has not yet caught up from both peers";
   private static final String REPLACED = "another process has taken over its id. Stop this one";
   private static final String STRANGER =
-      "its folder is from another cluster, or from before its group was rebuilt, so this cluster's deletes could erase the wrong traces. Start it with an empty folder";
+      "its folder is from another cluster, or from before its group was rebuilt, so this cluster's deletes could erase the wrong traces. If instead the upgrade from 0.6.1 has missed its group, run 'lumen upgrade finish --take-over' with its id. Otherwise start it with an empty folder";
   private static final String HOLDS_DELETED =
       "its disk is so full that it cannot erase deleted traces";
 

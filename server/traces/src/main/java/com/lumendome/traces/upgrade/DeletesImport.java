@@ -210,7 +210,7 @@ public final class DeletesImport {
             groups.stream().map(Group::stores).toList(),
             groups.stream().flatMap(group -> group.deletes().all().stream()))) {
       doubts.add(
-          "the stores know the trace group %s, which the map lacks, so no export or delete will reach it. Erase its folders"
+          "the stores know the trace group %s, which the map lacks, so no export or delete will reach it. Add it to the map and run 'lumen upgrade finish --take-over STORE', or erase its folders"
               .formatted(name));
     }
   }
