@@ -1,10 +1,5 @@
 package com.lumendome.system.traces;
 
-import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
-import java.util.Map;
-import java.util.Set;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +13,7 @@ import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.traces.Deletes;
 import com.lumendome.traces.StoreGroups;
@@ -32,11 +28,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two groups of stores, a site and a keys folder hold the deletes that release 0.6.1 gave them. */
 class DeletesImportTest {
@@ -125,8 +125,13 @@ class DeletesImportTest {
     try (InProcessCluster club = new InProcessCluster(folder, 1)) {
       addSecondGroup(club, member -> member);
       fill(club, FIRST, new ShowDelete(SHOW, 7).tombstone(), chunk(SHOW, "ann").inGeneration(7));
-      fill(club, SECOND, new ShowDelete(SHOW, generation).tombstone(), chunk(SHOW, "bob").inGeneration(generation));
-      club.start("registrar1", "registrar2", "s1", "traces1", "traces2", "traces3", "t0", "t1", "t2");
+      fill(
+          club,
+          SECOND,
+          new ShowDelete(SHOW, generation).tombstone(),
+          chunk(SHOW, "bob").inGeneration(generation));
+      club.start(
+          "registrar1", "registrar2", "s1", "traces1", "traces2", "traces3", "t0", "t1", "t2");
       try (TraceClient client = new TraceClient(club.cluster())) {
         var first = new TakeOverStores(Set.of((long) FIRST.hashCode()), Map.of(SHOW.toString(), 7));
         soon(() -> client.erasures().commit(first));
@@ -138,7 +143,8 @@ class DeletesImportTest {
         soon(() -> assertThat(club.lumen(3, "status")).containsPattern("(?s)(traces +ready.*){6}"));
         assertThat(club.lumen(0, "traces export", "--out", folder + "/out")).contains("(2 chunks)");
       } else {
-        assertThat(club.lumen(3, "upgrade finish", STOPPED, "--take-over=t0")).contains("nothing was changed", SHOW.toString());
+        assertThat(club.lumen(3, "upgrade finish", STOPPED, "--take-over=t0"))
+            .contains("nothing was changed", SHOW.toString());
       }
     }
   }

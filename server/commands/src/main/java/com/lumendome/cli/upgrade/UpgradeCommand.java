@@ -1,7 +1,5 @@
 package com.lumendome.cli.upgrade;
 
-import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
-import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.cli.common.ClusterArgument;
 import com.lumendome.cli.common.ExitStatus;
 import com.lumendome.cli.common.JsonOption;
@@ -11,6 +9,8 @@ import com.lumendome.config.ClusterFile;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.node.Node;
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
+import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.io.PrintWriter;

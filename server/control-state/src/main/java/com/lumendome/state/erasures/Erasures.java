@@ -1,6 +1,5 @@
 package com.lumendome.state.erasures;
 
-import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
 import com.lumendome.control.DenialHolder;
@@ -19,6 +18,7 @@ import com.lumendome.state.erasures.ErasureChange.EraseGenerations;
 import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.state.erasures.ErasureChange.RememberErased;
 import com.lumendome.state.erasures.ErasureChange.RestoreEras;
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
 import java.io.DataInput;
 import java.io.DataOutput;

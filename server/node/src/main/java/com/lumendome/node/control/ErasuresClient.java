@@ -8,7 +8,6 @@ import com.lumendome.control.FormatGate;
 import com.lumendome.control.LogUnavailableException;
 import com.lumendome.control.LostChanges;
 import com.lumendome.control.client.ControlClient;
-import com.lumendome.control.history.Ancestry;
 import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.host.Causes;
 import com.lumendome.media.Digest;

@@ -1,6 +1,5 @@
 package com.lumendome.traces.operator;
 
-import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.Json;
@@ -10,6 +9,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.erasures.Ban;
 import com.lumendome.state.erasures.ErasureChange.BanViewers;
+import com.lumendome.state.erasures.ErasureChange.TakeOverGroup;
 import com.lumendome.state.erasures.ErasureSummary;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Layout;

@@ -149,9 +149,9 @@ class RandomBranchesTest {
           .thenAccept(
               result -> {
                 if (result == UploadResult.SAVED && beganUs >= upload.savedUploadBeganUs) {
- upload.saved = true;
- upload.savedUploadBeganUs = beganUs;
- upload.savedIn = generation;
+                  upload.saved = true;
+                  upload.savedUploadBeganUs = beganUs;
+                  upload.savedIn = generation;
                   upload.restoredAway = false;
                 }
               });
@@ -210,8 +210,14 @@ class RandomBranchesTest {
     checkKept(copies().keySet());
     cluster.putBack(backups.get(backup), nodes);
     // A copy of an earlier upload may be one that a delete covers.
-    Set<Digest> left = STORES.stream().flatMap(store -> chunksAt(store).map(Chunks::id)).collect(Collectors.toSet());
-    uploads.forEach(it -> it.restoredAway |= it.saved && !left.contains(Chunks.id(it.chunk.inGeneration(it.savedIn))));
+    Set<Digest> left =
+        STORES.stream()
+            .flatMap(store -> chunksAt(store).map(Chunks::id))
+            .collect(Collectors.toSet());
+    uploads.forEach(
+        it ->
+            it.restoredAway |=
+                it.saved && !left.contains(Chunks.id(it.chunk.inGeneration(it.savedIn))));
     cluster.start(nodes);
     if (!cluster.within(2, cluster::works) && nodes.contains("r1")) {
       cluster.rebuild(random.nextBoolean() ? "r1" : null);
@@ -238,7 +244,11 @@ class RandomBranchesTest {
             show,
             group.nowUs,
             uploads.stream().filter(it -> it.saved && it.chunk.show().equals(show)).toList(),
-            STORES.stream().flatMap(this::chunksAt).collect(Collectors.groupingBy(Chunks::id, Collectors.counting())).entrySet().stream()
+            STORES.stream()
+                .flatMap(this::chunksAt)
+                .collect(Collectors.groupingBy(Chunks::id, Collectors.counting()))
+                .entrySet()
+                .stream()
                 .filter(it -> it.getValue() >= 2)
                 .map(Map.Entry::getKey)
                 .collect(Collectors.toSet()));
@@ -301,14 +311,12 @@ class RandomBranchesTest {
     List<String> stores = new ArrayList<>(STORES);
     Collections.shuffle(stores, random);
     List<Entry.Chunk> exported = new ArrayList<>();
-    if (!group
-        .export(List.of(stores), log.lastEntry(), exported::add)
-        .isEmpty()) {
+    if (!group.export(List.of(stores), log.lastEntry(), exported::add).isEmpty()) {
       return false;
     }
     List<String> viewers = exported.stream().map(Entry::viewer).toList();
- assertThat(viewers).as("%s", story).doesNotHaveDuplicates();
- Set<String> kept = new HashSet<>(viewers);
+    assertThat(viewers).as("%s", story).doesNotHaveDuplicates();
+    Set<String> kept = new HashSet<>(viewers);
     // Until the stores have met again, what a restore has left on one may be in no export.
     copies()
         .forEach(
@@ -352,19 +360,23 @@ class RandomBranchesTest {
     }
     boolean rebuiltSince =
         log.index() / LogPosition.GENERATION > entry.index() / LogPosition.GENERATION;
-    Set<String> gone = deletion.covered.stream().filter(it -> it.lastBeganUs < deletion.beganUs).map(it -> it.chunk.viewer()).collect(Collectors.toSet());
-    assertThat(exported.stream().filter(it -> !rebuiltSince || deletion.onTwoStores.contains(Chunks.id(it))).map(Entry::viewer))
-        .as("%s: deleted, and exported", story).noneMatch(gone::contains);
+    Set<String> gone =
+        deletion.covered.stream()
+            .filter(it -> it.lastBeganUs < deletion.beganUs)
+            .map(it -> it.chunk.viewer())
+            .collect(Collectors.toSet());
+    assertThat(
+            exported.stream()
+                .filter(it -> !rebuiltSince || deletion.onTwoStores.contains(Chunks.id(it)))
+                .map(Entry::viewer))
+        .as("%s: deleted, and exported", story)
+        .noneMatch(gone::contains);
   }
 
   /** By viewer, on how many disks its chunk is. */
   private Map<String, Long> copies() {
     return STORES.stream()
-        .flatMap(
-            store ->
-                chunksAt(store)
-                    .map(Entry::viewer)
-                    .distinct())
+        .flatMap(store -> chunksAt(store).map(Entry::viewer).distinct())
         .collect(Collectors.groupingBy(viewer -> viewer, Collectors.counting()));
   }
 
