@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * after the other, so it never goes back to those of a log that a restore has replaced.
  */
 final class FenceKeeper implements AutoCloseable {
-  private static final String PATH = "/v1/fences";
+  static final String PATH = "/v1/fences";
   private static final String PART = "the list of fenced machines";
 
   /** Between two questions, every yes from before the first answer lapses, on any clock. */

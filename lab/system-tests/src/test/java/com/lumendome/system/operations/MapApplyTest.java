@@ -1,5 +1,7 @@
 package com.lumendome.system.operations;
 
+import com.lumendome.tickets.NodeAccess;
+import java.nio.file.StandardCopyOption;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -102,6 +104,41 @@ class MapApplyTest {
   }
 
   @Test
+  void aMachineThatIsTakenForStoppedIsFencedInEveryGroupBeforeItsShareIsGivenAway()
+      throws IOException {
+    addGroup(operators);
+    Files.copy(operators, machines, StandardCopyOption.REPLACE_EXISTING);
+    InProcess.lumen(operators, 0, "keys issue");
+    layout = ClusterFile.read(operators);
+    runOn(PAIR, "s1", "r0");
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(layout.member("s2").address().resolve());
+
+      assertThat(apply(3, LONE, "--stopped=s2")).contains("give no seats", "r0, r1, r2");
+      assertThat(shareOf("s1")).isEqualTo(0.5);
+
+      start(machines, "r1");
+      apply(0, LONE, "--stopped=s2");
+      soon(() -> assertThat(shareOf("s1")).isEqualTo(1));
+    }
+  }
+
+  @Test
+  void aRevocationIsInDoubtWhileASiteRunsOffTheMap() throws IOException {
+    // It has read its file before any registrar could tell it of the map.
+    nodes.put("s2", new Node(Files.copy(machines, folder.resolve("former.yaml")), "s2", Role.EDGE));
+    runOn(LONE);
+    InProcess.lumen(operators, 0, "revoke", "--viewer=ann");
+    NodeAccess.install(nodes.get("s2"));
+    nodes.get("s2").start();
+
+    soon(
+        () ->
+            assertThat(InProcess.lumen(operators, 3, "revoke", "--viewer=ann"))
+                .contains("not on the map", "s2"));
+  }
+
+  @Test
   void aDryRunGivesItsChangesAsJson() throws IOException {
     runOn(LONE);
 
@@ -147,13 +184,7 @@ class MapApplyTest {
   @Test
   void aFurtherGroupOfRegistrarsIsKnownOnlyByTheMap() throws IOException {
     runOn(LONE);
-    int port = LocalCluster.freePorts(3);
-    String group =
-        IntStream.range(0, 3)
-            .mapToObj(i -> "{id: r%d, address: '127.0.0.1:%d'}".formatted(i, port + i))
-            .collect(Collectors.joining(", ", "\n  - members: [", "]\ntrace_groups:"));
-    Files.writeString(
-        operators, Files.readString(operators).replaceFirst("\n+trace_groups:", group));
+    addGroup(operators);
     InProcess.lumen(operators, 0, "keys issue");
     assertThatThrownBy(() -> MapClient.atStart(ClusterFile.read(operators), "r0", operators))
         .hasMessageContaining("lumen map apply");
@@ -386,6 +417,15 @@ class MapApplyTest {
         () ->
             assertThat(String.valueOf(statusOf("s2").problem()))
                 .doesNotContain("part of the link"));
+  }
+
+  private static void addGroup(Path file) throws IOException {
+    int port = LocalCluster.freePorts(3);
+    String group =
+        IntStream.range(0, 3)
+            .mapToObj(i -> "{id: r%d, address: '127.0.0.1:%d'}".formatted(i, port + i))
+            .collect(Collectors.joining(", ", "\n  - members: [", "]\ntrace_groups:"));
+    Files.writeString(file, Files.readString(file).replaceFirst("\n+trace_groups:", group));
   }
 
   private void stopOnceItHasRun() {

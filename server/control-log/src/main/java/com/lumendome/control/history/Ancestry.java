@@ -178,11 +178,11 @@ public final class Ancestry {
   }
 
   /**
-   * Whether this log went on without that node, whose copy ends in that entry. Any other parted
+   * Whether this log went on without that node, after they had parted. Any other parted
    * copy may be from a clone of the cluster, whose denials must not be taken unasked.
    */
-  public synchronized boolean awaits(String node, EntryName last) {
-    long shared = sharedUpTo(last);
+  public synchronized boolean awaits(String node, Ancestry its) {
+    long shared = Math.max(sharedWith(its), sharedUpTo(its.nameOf(its.end)));
     return spans.values().stream()
         .anyMatch(
             span -> span.first > shared && span.skipped != null && span.skipped.contains(node));

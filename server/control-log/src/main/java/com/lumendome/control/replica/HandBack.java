@@ -70,7 +70,7 @@ record HandBack(String self, List<PartKind<?>> kinds, LogCaller caller, LogFeed 
   }
 
   private CompletableFuture<?> propose(ControlState parted, ControlState log) {
-    if (log.at().isForeignTo(parted.at()) || !log.ancestry().awaits(self, parted.lastEntry())) {
+    if (log.at().isForeignTo(parted.at()) || !log.ancestry().awaits(self, parted.ancestry())) {
       throw new NotWelcome(LogReplica.PARTED);
     }
     List<Owed> owed = owed(kinds, parted, log);

@@ -142,15 +142,16 @@ final class LogRebuild {
    * A node that the members' log has gone on without may have a higher generation, but not a later.
    */
   private CompletableFuture<Chosen> unlessSkipped(Chosen best) {
-    LogCensus members = kinOf(best).among(host.members());
-    LogCensus parted = members.losersTo(best.state.ancestry());
+    LogCensus members = kinOf(best).among(host.members()).where(it -> it.last().index() > 0);
+    // New members have no log, so the followers' stands in for theirs.
+    LogCensus parted = (members.count() > 0 ? members : kinOf(best)).losersTo(best.state.ancestry());
     if (parted.count() == 0) {
       return completedFuture(best);
     }
     return fetch(parted.best(), best.all)
         .thenCompose(
             held ->
-                held.state.ancestry().awaits(best.node, best.state.lastEntry())
+                held.state.ancestry().awaits(best.node, best.state.ancestry())
                     ? continued(held)
                     : completedFuture(best));
   }
@@ -234,7 +235,7 @@ final class LogRebuild {
               ControlState log = chosen.state;
               parted.forEach(
                   (node, copy) -> {
-                    if (!byOperator && !log.ancestry().awaits(node, copy.lastEntry())) {
+                    if (!byOperator && !log.ancestry().awaits(node, copy.ancestry())) {
                       throw new BadInputException(parted(node, chosen.node));
                     }
                   });

@@ -1,5 +1,6 @@
 package com.lumendome.state.access;
 
+import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.control.ControlPart;
 import com.lumendome.control.ControlView;
@@ -68,8 +69,8 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
   /** Epochs take what room a ticket's ids leave of so many words, which are 1,000 characters. */
   public static final int WORDS_IN_TICKET = 72;
 
-  /** Each takes under 320 bytes of a change. */
-  private static final int LOST_A_CHANGE = 800;
+  /** Each takes under 350 bytes of a change. */
+  private static final int LOST_A_CHANGE = 700;
 
   private static final Logger LOG = LoggerFactory.getLogger(AccessState.class);
 
@@ -215,24 +216,35 @@ public final class AccessState implements ControlPart, DenialHolder, Ancestry.Ke
   public synchronized List<Lost> missingFrom(ControlView log, long sharedUpTo) {
     AccessState present = log.part(KIND);
     List<AccessChange> changes = new ArrayList<>();
-    Function<Ancestry.EntryName, Optional<Ancestry.EntryName>> dating =
-        log.has(Format.OF_0_8) ? present.ancestry::firstNoEarlierThan : _ -> Optional.empty();
     revocations
         .keysAbove(serialAt(sharedUpTo))
         .filter(key -> !present.hasRevocation(key, revocations.id(key)))
-        .map(
-            key ->
-                new LostRevocation(
-                    key.word0(),
-                    key.word1(),
-                    revocations.ids(key),
-                    dating
-                        .apply(ancestry.nameOf(revocations.date(key) - FIRST_SERIAL))
-                        .orElse(null)))
+        .map(key -> lostUnder(key, log, sharedUpTo))
         .gather(Gatherers.windowFixed(LOST_A_CHANGE))
         .forEach(some -> changes.add(new LostRevocations(some)));
     changes.addAll(keys.missingFrom(present.keys));
     return changes.stream().<Lost>map(change -> new Repeat(Json.write(change))).toList();
+  }
+
+  private LostRevocation lostUnder(ShortDigest key, ControlView log, long sharedUpTo) {
+    AccessState present = log.part(KIND);
+    // This copy may have forgotten the id of one that both have.
+    List<Long> ids =
+        Stream.concat(revocations.ids(key).stream(), present.latestUpTo(key, sharedUpTo).stream())
+            .distinct()
+            .toList();
+    Ancestry.EntryName made = ancestry.nameOf(revocations.date(key) - FIRST_SERIAL);
+    Optional<Ancestry.EntryName> before =
+        log.has(Format.OF_0_8) ? present.ancestry.firstNoEarlierThan(made) : Optional.empty();
+    return new LostRevocation(key.word0(), key.word1(), ids, before.orElse(null));
+  }
+
+  /** The id of the key's latest revocation, unless that came after this index. */
+  private synchronized Optional<Long> latestUpTo(ShortDigest key, long index) {
+    long serial = revocations.serial(key);
+    return serial > 0 && serial <= serialAt(index)
+        ? Optional.of(revocations.id(key))
+        : Optional.empty();
   }
 
   private synchronized boolean hasRevocation(ShortDigest key, long id) {

@@ -19,7 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,7 @@ public final class Fences implements ControlPart, SkipKeeper {
    * @param waiting the machines that may share its link, and grant nothing until it is closed
    * @param holders the registrars that have it on disk, and whose last yes to it has lapsed
    */
-  record Fence(long id, SortedSet<String> waiting, SortedSet<String> holders) {
+  record Fence(long id, NavigableSet<String> waiting, NavigableSet<String> holders) {
     boolean isClosed(List<List<String>> groups) {
       return groups.stream().allMatch(this::isHeldBy);
     }
@@ -146,7 +146,7 @@ public final class Fences implements ControlPart, SkipKeeper {
       if (!others.contains(node)) {
         // A node that the map lacks may be a machine of any site.
         boolean known = sites.stream().anyMatch(site -> site.contains(node));
-        SortedSet<String> waiting = new TreeSet<>();
+        NavigableSet<String> waiting = new TreeSet<>();
         sites.stream().filter(site -> !known || site.contains(node)).forEach(waiting::addAll);
         waiting.remove(node);
         byMachine.put(node, new Fence(epoch, waiting, new TreeSet<>()));
@@ -162,7 +162,7 @@ public final class Fences implements ControlPart, SkipKeeper {
         for (String machine : machines) {
           byMachine.merge(
               machine,
-              new Fence(id, Collections.emptySortedSet(), new TreeSet<>()),
+              new Fence(id, Collections.emptyNavigableSet(), new TreeSet<>()),
               (standing, _) -> new Fence(id, standing.waiting, standing.holders));
         }
       }

@@ -121,6 +121,21 @@ class HandBackStoriesTest {
   }
 
   @Test
+  void aRunningNodeThatTheRestoredMapLacksIsNamedBesideASilentOne() {
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    tickets.revoke("ann").orThrow();
+    world.run(100);
+    world.restore(images);
+    world.run(10_000);
+    world.offTheMap.add("s1");
+    images.keySet().stream().filter(id -> !id.equals("s2")).forEach(world::start);
+
+    world.assertLogIsDown();
+    assertThat(world.log("r1").health().trouble()).contains("waits for s2.", "map lacks s1");
+    assertThat(world.rebuild(SKIP_SILENT)).contains("without s2", "map lacks s1");
+  }
+
+  @Test
   void aRemovedNodeThatStillRunsHoldsNoStartUp() {
     world.offTheMap.add("s1");
     world.run(10_000);
@@ -172,7 +187,60 @@ class HandBackStoriesTest {
   }
 
   @Test
-  void soDoesOneThatComesBackAfterAPowerCut() {
+  void theLastOfManyThatComeBackSparesALostTicketThatNamesIt() {
+    tickets.revoke("ann").orThrow();
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    IntStream.range(0, 10).forEach(_ -> tickets.revoke("ann").orThrow());
+    TicketJudge.Admitted later = tickets.sell("ann").orElseThrow();
+    restoreAndSkip(images);
+
+    world.start("s1");
+    world.assertAllHave();
+
+    assertThat(tickets.show("s1", later)).isEmpty();
+  }
+
+  @Test
+  void aSkippedCopyOfAHigherGenerationDoesNotReplaceTheLogAtNewMembers() {
+    Map<String, SimulatedDisk> images = imagesWithout("s1");
+    reboot();
+    reboot();
+    restoreAndSkip(images);
+    world.commit(1);
+    world.run(500);
+
+    ALL.forEach(world::kill);
+    world.members = List.of("r4", "r5", "r6");
+    world.members.forEach(world::start);
+    LogWorld.FOLLOWERS.forEach(world::start);
+
+    world.run(5_000);
+    world.assertAllHave(1L);
+  }
+
+  @Test
+  void aFolderFromACloneIsNotWelcomeBecauseItsNodeWasOnceSkipped() {
+    restoreAndSkip(imagesWithout("s1"));
+    world.start("s1");
+    world.assertAllHave();
+    TicketJudge.Admitted ticket = tickets.sell("ann").orElseThrow();
+    world.run(500);
+    Map<String, SimulatedDisk> original = world.backUp(ALL);
+    reboot();
+    tickets.revoke("ann").orThrow();
+    world.run(500);
+    SimulatedDisk ofTheClone = world.disks.get("s1").backup();
+    world.restartAllFrom(original);
+
+    world.restartOn("s1", ofTheClone);
+    world.run(10_000);
+
+    assertThat(tickets.show("s2", ticket)).isEmpty();
+    assertThat(world.log("s1").health().trouble()).contains("'lumen control rebuild' to merge");
+  }
+
+  @Test
+  void aRevocationThatComesBackAfterAPowerCutSparesALaterTicket() {
     assertThat(laterTicketAfterAPowerCut(0)).isEmpty();
   }
 
