@@ -1,7 +1,5 @@
 package com.lumendome.system.operations;
 
-import com.lumendome.tickets.NodeAccess;
-import java.nio.file.StandardCopyOption;
 import static com.lumendome.system.cluster.InProcessCluster.soon;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,12 +22,14 @@ import com.lumendome.state.map.MapClient;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.system.cluster.MapText;
+import com.lumendome.tickets.NodeAccess;
 import com.lumendome.tickets.SiteDisks;
 import com.lumendome.transport.client.OperatorClient;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

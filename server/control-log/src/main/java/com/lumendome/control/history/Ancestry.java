@@ -178,8 +178,8 @@ public final class Ancestry {
   }
 
   /**
-   * Whether this log went on without that node, after they had parted. Any other parted
-   * copy may be from a clone of the cluster, whose denials must not be taken unasked.
+   * Whether this log went on without that node, after they had parted. Any other parted copy may be
+   * from a clone of the cluster, whose denials must not be taken unasked.
    */
   public synchronized boolean awaits(String node, Ancestry its) {
     long shared = Math.max(sharedWith(its), sharedUpTo(its.nameOf(its.end)));

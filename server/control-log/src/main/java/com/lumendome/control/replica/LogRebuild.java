@@ -144,7 +144,8 @@ final class LogRebuild {
   private CompletableFuture<Chosen> unlessSkipped(Chosen best) {
     LogCensus members = kinOf(best).among(host.members()).where(it -> it.last().index() > 0);
     // New members have no log, so the followers' stands in for theirs.
-    LogCensus parted = (members.count() > 0 ? members : kinOf(best)).losersTo(best.state.ancestry());
+    LogCensus parted =
+        (members.count() > 0 ? members : kinOf(best)).losersTo(best.state.ancestry());
     if (parted.count() == 0) {
       return completedFuture(best);
     }
