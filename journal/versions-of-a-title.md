@@ -7,7 +7,7 @@
 | Question | Answer | Owner |
 |---|---|---|
 | What does an id or a title stand for? | A `Version`: the show that tickets name, and all encodings of its film | `ShowCatalogue.version` |
-| What was a show made from? | Its `Recipe`s, in its entry and in its folder | `Lineage` |
+| What was a show made from? | Its `CorrectionRecipe`s, in its entry and in its folder | `Lineage` |
 | May a correction go on sale? | If its `Premise` holds in the commit | `CatalogueChange.Correct` |
 | Whose are the notes? | The film's, under one title | `ShowNotes.share` |
 

@@ -9,7 +9,7 @@ import com.lumendome.origin.storage.UnfinishedShow;
 import com.lumendome.s3.S3Storage.Stored;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
-import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CorrectionRecipe;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
@@ -87,7 +87,7 @@ public record ShowUpload(
     for (FilmCoding film : source.films()) {
       copy.writeFilm(film, source.describe(manifest, label.date()).withoutTwin());
     }
-    for (Recipe recipe : source.recipe().stream().toList()) {
+    for (CorrectionRecipe recipe : source.recipe().stream().toList()) {
       copy.writeRecipe(recipe);
     }
     copy.label(label);

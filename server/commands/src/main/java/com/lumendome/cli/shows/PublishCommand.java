@@ -45,7 +45,7 @@ import com.lumendome.state.catalogue.Av1Rule;
 import com.lumendome.state.catalogue.CatalogueChange;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
-import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CorrectionRecipe;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -259,7 +259,7 @@ public final class PublishCommand implements Callable<Integer> {
           storage instanceof S3Storage store
               ? correctInBucket(maker, rule, cluster, store, publication)
               : write(maker, (FolderStorage) storage, rule);
-      Recipe recipe = maker.describe();
+      CorrectionRecipe recipe = maker.describe();
       if (made.isEmpty() && !recipe.from().equals(copy.id())) {
         new StoredCopy(storage, copy.folder()).writeRecipe(recipe);
         copy = copy.madeBy(recipe);

@@ -60,7 +60,7 @@ public sealed interface CatalogueChange {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Av1Rule withoutTwin,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Recipe recipe) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable CorrectionRecipe recipe) {
     public Copy {
       otherSources = Objects.requireNonNullElse(otherSources, List.of());
       Json.requirePresent(id, title, date, folder);
@@ -100,7 +100,7 @@ public sealed interface CatalogueChange {
       return new Copy(id, title, seconds, byteScale, date, folder, film, withoutTwin, all, recipe);
     }
 
-    public Copy madeBy(Recipe made) {
+    public Copy madeBy(CorrectionRecipe made) {
       return new Copy(
           id, title, seconds, byteScale, date, folder, film, withoutTwin, otherSources, made);
     }

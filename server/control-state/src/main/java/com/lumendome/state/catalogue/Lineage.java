@@ -12,7 +12,7 @@ public record Lineage(ShowCatalogue catalogue) {
   private static final int MOST_POSSIBLE_SOURCES = 16;
 
   /** One correction. */
-  public record Step(ShowEntry made, Recipe recipe, ShowEntry source) {}
+  public record Step(ShowEntry made, CorrectionRecipe recipe, ShowEntry source) {}
 
   /**
    * The corrections that have led to a show's film, the last first. They may form a circle, as when
@@ -34,7 +34,7 @@ public record Lineage(ShowCatalogue catalogue) {
     }
     for (ShowEntry made : catalogue.versions(show.title())) {
       if (made.isOfSameFilm(show) && seen.add(made.id())) {
-        for (Recipe recipe : made.recipes()) {
+        for (CorrectionRecipe recipe : made.recipes()) {
           steps.add(new Step(made, recipe, catalogue.listing(recipe.from())));
         }
       }
@@ -100,7 +100,7 @@ public record Lineage(ShowCatalogue catalogue) {
                 .filter(it -> it.film() != null && !it.isOfSameFilm(show))
                 .filter(it -> it.seconds() >= show.seconds() && it.hasSameCodec(show))
                 .limit(MOST_POSSIBLE_SOURCES)
-                .map(it -> new Recipe(it.id(), null, null))
+                .map(it -> new CorrectionRecipe(it.id(), null, null))
                 .toList());
   }
 }

@@ -319,7 +319,7 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
    * Whether it corrects what its title sells. It then becomes the newest, whatever its place was.
    */
   private boolean takesOver(Copy copy) {
-    Recipe recipe = copy.recipe();
+    CorrectionRecipe recipe = copy.recipe();
     return recipe != null && sells(copy.title(), listing(recipe.from())) && !isOnSale(copy);
   }
 

@@ -44,7 +44,7 @@ public record ShowEntry(
     List<Long> withdrawnStamps,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilmCoding film,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> otherSources,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Recipe> recipes) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<CorrectionRecipe> recipes) {
   public static final Comparator<ShowEntry> NEWEST_FIRST =
       Comparator.comparing(ShowEntry::published).thenComparing(ShowEntry::id).reversed();
 
@@ -141,11 +141,11 @@ public record ShowEntry(
     return with(date, recipes);
   }
 
-  ShowEntry madeBy(List<Recipe> more) {
+  ShowEntry madeBy(List<CorrectionRecipe> more) {
     return with(published, Stream.concat(more.stream(), recipes.stream()).distinct().toList());
   }
 
-  private ShowEntry with(Instant date, List<Recipe> all) {
+  private ShowEntry with(Instant date, List<CorrectionRecipe> all) {
     return new ShowEntry(
         id,
         title,

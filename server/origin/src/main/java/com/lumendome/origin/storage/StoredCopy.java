@@ -14,7 +14,7 @@ import com.lumendome.state.catalogue.Av1Rule;
 import com.lumendome.state.catalogue.CatalogueChange.Copy;
 import com.lumendome.state.catalogue.FilmCoding;
 import com.lumendome.state.catalogue.Premise;
-import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CorrectionRecipe;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -159,11 +159,11 @@ public record StoredCopy(ShowStorage storage, String folder) {
   }
 
   /** Empty unless a correction has made it. */
-  public Optional<Recipe> recipe() throws IOException {
-    return json(RECIPE_FILE, Recipe.class);
+  public Optional<CorrectionRecipe> recipe() throws IOException {
+    return json(RECIPE_FILE, CorrectionRecipe.class);
   }
 
-  public void writeRecipe(Recipe recipe) throws IOException {
+  public void writeRecipe(CorrectionRecipe recipe) throws IOException {
     write(RECIPE_FILE, Json.write(recipe));
   }
 

@@ -21,7 +21,7 @@ import com.lumendome.packager.encode.BasePicture;
 import com.lumendome.packager.encode.StoredSizes;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.state.catalogue.FilmCoding;
-import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CorrectionRecipe;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -78,12 +78,12 @@ public final class Correction implements ShowMaker {
         : Digest.of((film + edits(cut, sound)).getBytes(UTF_8)).toString();
   }
 
-  static Recipe recipeOf(String source, Cut cut, Optional<Digest> sound) {
-    return new Recipe(source, cut.text(), sound.map(Digest::toString).orElse(null));
+  static CorrectionRecipe recipeOf(String source, Cut cut, Optional<Digest> sound) {
+    return new CorrectionRecipe(source, cut.text(), sound.map(Digest::toString).orElse(null));
   }
 
   /** What the catalogue is to keep of it. */
-  public Recipe describe() {
+  public CorrectionRecipe describe() {
     return recipeOf(source.manifest().id().toString(), cut, soundDigest());
   }
 

@@ -5,7 +5,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import com.lumendome.state.catalogue.CatalogueClient;
 import com.lumendome.state.catalogue.Lineage;
-import com.lumendome.state.catalogue.Recipe;
+import com.lumendome.state.catalogue.CorrectionRecipe;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.catalogue.ShowEntry;
 import java.util.ArrayList;
@@ -76,7 +76,7 @@ public record CorrectionSource(ShowEntry show, boolean isRepeat, List<Cut> earli
     List<Cut> cuts = new ArrayList<>();
     Cut soFar = Cut.none(show.seconds());
     for (Lineage.Step step : lineage.of(show)) {
-      Recipe recipe = step.recipe();
+      CorrectionRecipe recipe = step.recipe();
       if (recipe.kept() != null
           && step.made().seconds() == soFar.sourceSeconds()
           && step.source().seconds() > soFar.sourceSeconds()) {

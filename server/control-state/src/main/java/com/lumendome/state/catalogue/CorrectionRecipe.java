@@ -14,8 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param sound the digest of its new sound, if it has one
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-public record Recipe(String from, @Nullable String kept, @Nullable String sound) {
-  public Recipe {
+public record CorrectionRecipe(String from, @Nullable String kept, @Nullable String sound) {
+  public CorrectionRecipe {
     Json.requirePresent(from);
     Digest.parse(from);
   }
