@@ -5,16 +5,22 @@ import java.util.stream.Stream;
 
 /** The formats of the control state, each named for the first release that wrote it. */
 public enum Format {
-  OF_0_6,
-  OF_0_7,
-  OF_0_8;
+  OF_0_6(1),
+  OF_0_7(2),
+  OF_0_8(3);
 
   /** The one in which a new log begins, and to which an upgrade leads. */
   public static final Format NEWEST = OF_0_8;
 
+  private final int number;
+
+  Format(int number) {
+    this.number = number;
+  }
+
   /** As it is stored and sent. */
   public int number() {
-    return ordinal() + 1;
+    return number;
   }
 
   /** Release 0.6 states no number, which counts as 0. */
