@@ -85,6 +85,9 @@ final class ClockExchange implements AutoCloseable {
 
   private Map<String, Long> saved = Map.of();
 
+  /** Until then a partner is asked again at once, while that may still tell its path's length. */
+  private volatile long settleByMs;
+
   ClockExchange(Node node, Predicate<Instant> aShowingPlaysAt) {
     this.aShowingPlaysAt = aShowingPlaysAt;
     this.node = node;
@@ -139,7 +142,10 @@ final class ClockExchange implements AutoCloseable {
     return heard().slowest(nowMs());
   }
 
-  /** Completes once every partner has answered or failed for the first time. */
+  /**
+   * Completes once every partner has answered or failed for the first time. A site need not wait
+   * for the silent ones, since each partner tells it all the clocks that it knows.
+   */
   CompletableFuture<Void> firstRound() {
     return firstRound;
   }
@@ -167,12 +173,8 @@ final class ClockExchange implements AutoCloseable {
   private void run() {
     try {
       node.awaitListening();
-      long settleByMs = nowMs() + PROMPT_MS;
-      do {
-        askAround();
-      } while (!(node.membership().isOrigin() ? registrars : clocks).areSettled()
-          && nowMs() < settleByMs
-          && !asker.isInterrupted());
+      settleByMs = nowMs() + PROMPT_MS;
+      askAround();
       while (true) {
         if (node.membership().isOrigin()) {
           setOwn();
@@ -244,15 +246,21 @@ final class ClockExchange implements AutoCloseable {
     long askedMs = nowMs();
     return node.client()
         .get(partner, PATH, PROMPT_MS)
-        .thenApply(
+        .thenCompose(
             json -> {
               long arrivedMs = nowMs();
               Told told = Json.read(json, Told.class);
               if (arrivedMs - askedMs > PROMPT_MS) {
-                return false;
+                return CompletableFuture.completedFuture(false);
               }
               told.clocks().forEach((id, at) -> into.hear(id, at, askedMs, arrivedMs));
-              return told.clocks().containsKey(partner);
+              if (arrivedMs < settleByMs && !into.areSettled() && !asker.isInterrupted()) {
+                return hear(partner, into);
+              }
+              if (!node.membership().isOrigin() && into == clocks && !told.clocks().isEmpty()) {
+                firstRound.complete(null);
+              }
+              return CompletableFuture.completedFuture(told.clocks().containsKey(partner));
             });
   }
 

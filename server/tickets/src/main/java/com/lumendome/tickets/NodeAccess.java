@@ -132,9 +132,9 @@ public final class NodeAccess {
     return informed();
   }
 
-  /** Blocks until a site has asked the others for their clocks once, which takes 9 s at most. */
-  public void awaitClocks() {
-    clocks.firstRound().join();
+  /** Whether a site has been told the origins' clocks since it started, or has asked in vain. */
+  public boolean hasAskedForClocks() {
+    return clocks.firstRound().isDone();
   }
 
   public boolean hasHeardAnOrigin() {

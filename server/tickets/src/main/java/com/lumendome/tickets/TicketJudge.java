@@ -16,6 +16,7 @@ import com.lumendome.state.catalogue.Showings;
 import com.lumendome.tickets.Denial.Kind;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -105,6 +106,11 @@ public record TicketJudge(
 
   /** The same for one of the ticket's cameras. */
   public Admitted admit(String text, int camera, boolean prefersTwin) {
+    return admit(text, camera, prefersTwin, Duration.ZERO);
+  }
+
+  /** The same for one that this node has kept waiting, and which may have expired meanwhile. */
+  public Admitted admit(String text, int camera, boolean prefersTwin, Duration waited) {
     Admitted admitted = choose(verify(text), camera, prefersTwin);
     // First what holds on any clock, so that nobody waits for a ticket that will not work.
     Optional<Denial> objection =
@@ -114,7 +120,7 @@ public record TicketJudge(
                     first.kind() == Kind.SITE && reads.areDoneFor(admitted.ticket)
                         ? objection(admitted, true)
                         : Optional.of(first))
-            .or(() -> untimely(admitted));
+            .or(() -> untimely(admitted, waited));
     if (objection.isPresent()) {
       throw objection.get().of(admitted.sold);
     }
@@ -251,16 +257,16 @@ public record TicketJudge(
     return timeAt.apply(origin).or(() -> passTime).orElseGet(tickets::now);
   }
 
-  private Optional<Denial> untimely(Admitted admitted) {
+  private Optional<Denial> untimely(Admitted admitted, Duration waited) {
     Ticket ticket = admitted.ticket;
     Instant now = ticket.expires().minus(admitted.toExpiry);
     // A ticket of version 0.2 names no origin.
     boolean sure = ticket.issuer().isEmpty() || timeAt.apply(ticket.issuer()).isPresent();
     try {
       if (!admitted.passed) {
-        ticket.checkWindow(now);
+        checkWindow(ticket, now, waited);
         if (!sure) {
-          checkWithoutIssuersClock(ticket);
+          checkWithoutIssuersClock(ticket, waited);
         }
       } else if (!sure && passTime.isEmpty()) {
         throw new BadInputException("the pass may be good");
@@ -282,11 +288,17 @@ public record TicketJudge(
   }
 
   /** Any one clock may be wrong, so another origin's and this site's must both allow it. */
-  private void checkWithoutIssuersClock(Ticket ticket) {
+  private void checkWithoutIssuersClock(Ticket ticket, Duration waited) {
     if (slowestTime.isEmpty()) {
       throw new BadInputException("the ticket may be good");
     }
-    ticket.checkWindow(tickets.now());
+    checkWindow(ticket, tickets.now(), waited);
+  }
+
+  /** It is enough that the ticket was valid at one moment of its wait. */
+  private static void checkWindow(Ticket ticket, Instant now, Duration waited) {
+    Instant firstChance = Collections.max(List.of(now.minus(waited), ticket.opens()));
+    ticket.checkWindow(Collections.min(List.of(now, firstChance)));
   }
 
   private Optional<String> secret(Ticket ticket) {

@@ -46,6 +46,41 @@ class ClockExchangeTest {
     assertNeverAhead(request -> request == 2 ? 600 : 0, true);
   }
 
+  @Test
+  void aSiteThatOneOriginHasAnsweredDoesNotWaitForTheOther() throws IOException {
+    try (TestCluster cluster = new TestCluster(folder);
+        Node origin = new Node(cluster.path, "origin1", Role.ORIGIN);
+        Node silent = new Node(cluster.path, "origin2", Role.ORIGIN);
+        Node site = new Node(cluster.path, "s1", Role.EDGE);
+        ClockExchange clocks = new ClockExchange(site, _ -> false)) {
+      origin.routes().get(ClockExchange.PATH, Access.NODE, _ -> tell("origin1"));
+      silent
+          .routes()
+          .get(
+              ClockExchange.PATH,
+              Access.NODE,
+              _ -> {
+                clocks.firstRound().join();
+                return tell("origin2");
+              });
+      for (Node partner : List.of(origin, silent)) {
+        partner.routes().get("/v1/warm", Access.NODE, _ -> Response.json(Map.of()));
+        partner.start();
+        site.client().get(partner.id(), "/v1/warm", 30_000).join();
+      }
+      site.start();
+
+      // Had the round waited, its request would have run out of time, and the next is 2 s away.
+      assertThat(clocks.firstRound()).succeedsWithin(Duration.ofSeconds(30));
+      await().atMost(Duration.ofMillis(1_500)).until(() -> clocks.timeAt("origin2").isPresent());
+    }
+  }
+
+  private static Response tell(String origin) {
+    OriginClocks.Reading now = new OriginClocks.Reading(System.currentTimeMillis(), 0, 0L);
+    return Response.json(new ClockExchange.Told(Map.of(origin, now), true));
+  }
+
   private void assertNeverAhead(IntUnaryOperator heldMsOfRequest) throws IOException {
     assertNeverAhead(heldMsOfRequest, false);
   }
@@ -64,9 +99,7 @@ class ClockExchangeTest {
               _ -> {
                 int heldMs = heldMsOfRequest.applyAsInt(requests.incrementAndGet());
                 await().pollDelay(Duration.ofMillis(heldMs)).until(() -> true);
-                OriginClocks.Reading now =
-                    new OriginClocks.Reading(System.currentTimeMillis(), 0, 0L);
-                return Response.json(new ClockExchange.Told(Map.of("origin1", now), true));
+                return tell("origin1");
               });
       origin.routes().get("/v1/warm", Access.NODE, _ -> Response.json(Map.of()));
       origin.start();

@@ -95,6 +95,23 @@ class TicketJudgeTest {
   }
 
   @Test
+  void aTicketThatWasValidAtAnyMomentOfItsWaitIsAdmitted() {
+    Duration waited = Duration.ofSeconds(3);
+    Instant opens = atOrigin.plus(HOUR);
+    String ticket = issue("ann", opens);
+
+    atOrigin = opens.minusMillis(1);
+    assertThatThrownBy(() -> judge().admit(ticket, 0, false, waited)).hasMessageContaining("opens");
+    atOrigin = opens;
+    assertThat(judge().admit(ticket, 0, false, waited).toExpiry()).isEqualTo(HOUR);
+    atOrigin = opens.plus(HOUR).plus(waited).minusMillis(1);
+    assertThat(judge().admit(ticket, 0, false, waited).ticket().viewer()).isEqualTo("ann");
+    atOrigin = atOrigin.plusMillis(1);
+    assertThatThrownBy(() -> judge().admit(ticket, 0, false, waited))
+        .hasMessageContaining("expired");
+  }
+
+  @Test
   void aSiteThatHasOnlyItsOwnClockSendsTheViewerOn() {
     String ticket = issue("ann", Ticket.OPEN);
     originHeard = false;

@@ -69,9 +69,13 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   @Override
+  public boolean isStarting() {
+    return !access.hasAskedForClocks() || (nowUs() < startedUs + START_WAIT_US && isCatchingUp());
+  }
+
+  @Override
   public Holder check(Caller caller) {
-    access.awaitClocks();
-    Admitted admitted = admit(caller, access.awaitInformed(startedUs + START_WAIT_US));
+    Admitted admitted = admit(caller);
     Ticket sold = admitted.sold();
     Sale sale =
         new Sale(
@@ -84,12 +88,11 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
 
   @Override
   public AboutDesk.Page about(Caller caller, String path, int atS) {
-    access.awaitClocks();
     Ticket ticket;
     boolean open = true;
     try {
       try {
-        ticket = admit(caller, access.informed()).sold();
+        ticket = admit(caller).sold();
       } catch (Denial denial) {
         // A page shows the title and the poster while it counts down.
         ticket =
@@ -158,11 +161,12 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
   }
 
   /** A site that is not informed can still tell that a ticket is forged, or out of its time. */
-  private Admitted admit(Caller caller, boolean informed) {
+  private Admitted admit(Caller caller) {
+    boolean informed = access.informed();
     Optional<Ticket> ticket;
     try {
       Admitted admitted =
-          access.judge().admit(caller.ticket(), caller.camera(), caller.prefersTwin());
+          access.judge().admit(caller.ticket(), caller.camera(), caller.prefersTwin(), caller.waited());
       if (informed) {
         return admitted;
       }

@@ -181,7 +181,7 @@ class AccessTest {
             .until(
                 () ->
                     tickets.check(
-                        new TicketCheck.Caller(ticket, 0, false, InetAddress.getLoopbackAddress())),
+                        new TicketCheck.Caller(ticket, 0, false, InetAddress.getLoopbackAddress(), Duration.ZERO)),
                 _ -> true);
     assertThat(revoke(ANN).inDoubt()).isEmpty();
 

@@ -1,5 +1,6 @@
 package com.lumendome.edge.server.port;
 
+import static com.lumendome.transport.MachineLoop.nowUs;
 import static io.netty.handler.codec.http.HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_LENGTH;
 import static io.netty.handler.codec.http.HttpHeaderNames.CONTENT_TYPE;
@@ -44,6 +45,8 @@ import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +71,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   /** A link of 300 kbps takes the largest file of a show's notes in this time. */
   private static final int READING_S = 30;
 
+  /** How often a request that waits for a starting site looks again. */
+  private static final int LOOK_MS = 20;
+
   /** What every handshake of a port needs. */
   record Shared(
       SiteInbox lobby,
@@ -82,6 +88,9 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   private final long queuedUs;
   private boolean asked;
 
+  /** How long the request has waited for the site to be able to judge tickets. */
+  private Duration waited = Duration.ZERO;
+
   /** Takes how long the connection has waited in the kernel's queue. */
   Handshake(Shared port, long queuedUs) {
     this.queuedUs = queuedUs;
@@ -91,7 +100,6 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   @Override
   protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
     Channel channel = context.channel();
-    port.doorway.requestEnds(channel);
     if (asked) {
       return;
     }
@@ -109,21 +117,56 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
           new AboutDesk.Page("text/plain", new byte[0]));
     } else if (target.rawPath().startsWith(AboutDesk.PATH)
         && request.method().equals(HttpMethod.GET)) {
-      Thread.startVirtualThread(() -> answerAbout(channel, target));
+      onceJudging(
+          channel, nowUs(), () -> Thread.startVirtualThread(() -> answerAbout(channel, target)));
     } else if (!target.rawPath().equals(ViewerCodec.PATH)) {
       answer(channel, NOT_FOUND, "this port serves a WebSocket at " + ViewerCodec.PATH);
     } else {
-      Consumer<SocketLink> sequel = judge(channel, target);
-      try {
-        new WebSocketServerHandshaker13(ViewerCodec.PATH, null, FRAMES)
-            .handshake(channel, request)
-            .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
-            .addListener(_ -> channel.eventLoop().execute(() -> follow(channel, sequel)));
-        // The first bid waits in the socket until the handler that takes it is in place.
-        channel.config().setAutoRead(false);
-      } catch (WebSocketHandshakeException e) {
-        answer(channel, BAD_REQUEST, String.valueOf(e.getMessage()));
-      }
+      // The request has no body, and Netty releases the original when this method returns.
+      FullHttpRequest kept = request.replace(Unpooled.EMPTY_BUFFER);
+      onceJudging(channel, nowUs(), () -> upgrade(channel, kept, target));
+    }
+  }
+
+  /**
+   * Holds a request, and no thread, while the site is starting. The {@link HandshakeLimit} bounds
+   * those that wait, in number, bytes and time.
+   */
+  private void onceJudging(Channel channel, long askedUs, Runnable next) {
+    if (!port.tickets.isStarting()) {
+      port.doorway.requestEnds(channel);
+      next.run();
+      return;
+    }
+    Runnable lookAgain =
+        () -> {
+          waited = Duration.of(nowUs() - askedUs, ChronoUnit.MICROS);
+          if (channel.isActive()) {
+            onceJudging(channel, askedUs, next);
+          }
+        };
+    channel
+        .eventLoop()
+        .schedule(lookAgain, LOOK_MS, TimeUnit.MILLISECONDS)
+        .addListener(
+            look -> {
+              if (!look.isSuccess()) {
+                channel.close();
+              }
+            });
+  }
+
+  private void upgrade(Channel channel, FullHttpRequest request, QueryStringDecoder target) {
+    Consumer<SocketLink> sequel = judge(channel, target);
+    try {
+      new WebSocketServerHandshaker13(ViewerCodec.PATH, null, FRAMES)
+          .handshake(channel, request)
+          .addListener(ChannelFutureListener.CLOSE_ON_FAILURE)
+          .addListener(_ -> channel.eventLoop().execute(() -> follow(channel, sequel)));
+      // The first bid waits in the socket until the handler that takes it is in place.
+      channel.config().setAutoRead(false);
+    } catch (WebSocketHandshakeException e) {
+      answer(channel, BAD_REQUEST, String.valueOf(e.getMessage()));
     }
   }
 
@@ -223,14 +266,15 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
                     .addListener(_ -> enter(channel, link, holder, hello, fence)));
   }
 
-  private static TicketCheck.Caller caller(Channel channel, QueryStringDecoder target) {
+  private TicketCheck.Caller caller(Channel channel, QueryStringDecoder target) {
     String ticket = parameter(target, "ticket");
 
     return new TicketCheck.Caller(
         ticket,
         number(target, "camera"),
         abilities(target).contains(Ability.AV1),
-        addressOf(channel));
+        addressOf(channel),
+        waited);
   }
 
   /** 0 if it is absent. */

@@ -54,10 +54,16 @@ public interface TicketCheck {
    * What a caller has shown, and asks for.
    *
    * @param prefersTwin whether it would rather have that camera in AV1
+   * @param waited for the site to start; a ticket that was valid at any time since still is
    */
-  record Caller(String ticket, int camera, boolean prefersTwin, InetAddress from) {}
+  record Caller(String ticket, int camera, boolean prefersTwin, InetAddress from, Duration waited) {}
 
-  /** Throws {@link com.lumendome.tickets.Denial}. */
+  /** Whether callers do better to wait a moment than to be judged by what is known so far. */
+  default boolean isStarting() {
+    return false;
+  }
+
+  /** It waits for nothing. Throws {@link com.lumendome.tickets.Denial}. */
   Holder check(Caller caller);
 
   /** Answers a request under {@link AboutDesk#PATH}. It blocks, and throws {@link HttpError}. */

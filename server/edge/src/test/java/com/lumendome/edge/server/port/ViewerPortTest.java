@@ -89,6 +89,9 @@ class ViewerPortTest {
   private final CompletableFuture<Void> slowCheckEnds = new CompletableFuture<>();
   private final CompletableFuture<Integer> answeredBeforeFence = new CompletableFuture<>();
   private volatile Supplier<Integer> unread = () -> 0;
+  private volatile boolean starting;
+  private final Semaphore looks = new Semaphore(0);
+  private final BlockingQueue<Duration> waits = new LinkedBlockingQueue<>();
   private ViewerPort port;
 
   @BeforeEach
@@ -368,6 +371,20 @@ class ViewerPortTest {
   }
 
   @Test
+  void aViewerThatWaitsForAStartingSiteHoldsUpNobodyAndIsJudgedAsOfItsDial() throws Exception {
+    starting = true;
+    CompletableFuture<TestViewer> viewer = CompletableFuture.supplyAsync(() -> connect("good"));
+    assertThat(looks.tryAcquire(3, 20, SECONDS)).isTrue();
+
+    assertThat(answerTo("GET /ready HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 ");
+    assertThat(waits).isEmpty();
+    starting = false;
+
+    assertServed(viewer.get(20, SECONDS), take(guests));
+    assertThat(take(waits)).isGreaterThanOrEqualTo(Duration.ofMillis(40));
+  }
+
+  @Test
   void silentConnectionsMakeWayForAViewer() throws Exception {
     try (Socket oldest = socket();
         Socket second = socket()) {
@@ -565,7 +582,14 @@ class ViewerPortTest {
 
   private final class Office implements TicketCheck {
     @Override
+    public boolean isStarting() {
+      looks.release();
+      return starting;
+    }
+
+    @Override
     public Holder check(Caller caller) {
+      waits.add(caller.waited());
       String ticket = caller.ticket();
       if (ticket.equals("forged")) {
         throw new Denial(Denial.Kind.TICKET, "the signature is wrong");
