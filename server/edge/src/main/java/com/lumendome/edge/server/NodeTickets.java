@@ -166,7 +166,9 @@ final class NodeTickets implements TicketCheck, AutoCloseable {
     Optional<Ticket> ticket;
     try {
       Admitted admitted =
-          access.judge().admit(caller.ticket(), caller.camera(), caller.prefersTwin(), caller.waited());
+          access
+              .judge()
+              .admit(caller.ticket(), caller.camera(), caller.prefersTwin(), caller.waited());
       if (informed) {
         return admitted;
       }

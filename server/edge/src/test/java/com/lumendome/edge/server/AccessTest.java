@@ -181,7 +181,8 @@ class AccessTest {
             .until(
                 () ->
                     tickets.check(
-                        new TicketCheck.Caller(ticket, 0, false, InetAddress.getLoopbackAddress(), Duration.ZERO)),
+                        new TicketCheck.Caller(
+                            ticket, 0, false, InetAddress.getLoopbackAddress(), Duration.ZERO)),
                 _ -> true);
     assertThat(revoke(ANN).inDoubt()).isEmpty();
 

@@ -56,7 +56,8 @@ public interface TicketCheck {
    * @param prefersTwin whether it would rather have that camera in AV1
    * @param waited for the site to start; a ticket that was valid at any time since still is
    */
-  record Caller(String ticket, int camera, boolean prefersTwin, InetAddress from, Duration waited) {}
+  record Caller(
+      String ticket, int camera, boolean prefersTwin, InetAddress from, Duration waited) {}
 
   /** Whether callers do better to wait a moment than to be judged by what is known so far. */
   default boolean isStarting() {
