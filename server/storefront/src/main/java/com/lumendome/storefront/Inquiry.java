@@ -1,5 +1,6 @@
 package com.lumendome.storefront;
 
+import com.lumendome.transport.http.Request;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.node.Node;
@@ -30,6 +31,15 @@ record Inquiry(Node node, NodeAccess access) {
 
   OperatorClient client(ClusterFile cluster, Duration silence) {
     return OperatorClient.asNode(cluster, node.id(), silence);
+  }
+
+  /** Without TLS nothing proves an origin, so it shows the credential that it was shown. */
+  OperatorClient clientFor(Request asked, ClusterFile cluster, Duration silence) {
+    return OperatorClient.asNode(
+        cluster,
+        node.id(),
+        asked.header("authorization").filter(_ -> !cluster.settings().tls()),
+        silence);
   }
 
   /** It may have been unpublished since. */

@@ -58,7 +58,7 @@ final class ViewingReports {
               .map(inquiry::version)
               .filter(it -> it.show().id().equalsIgnoreCase(query.show()));
       ClusterFile cluster = inquiry.cluster();
-      try (OperatorClient client = inquiry.client(cluster, ViewingQuery.TIMEOUT)) {
+      try (OperatorClient client = inquiry.clientFor(request, cluster, ViewingQuery.TIMEOUT)) {
         Sites all = sites(cluster, client);
         return Response.json(page(version.map(it -> only(it, all)).orElse(all), query));
       }
@@ -74,7 +74,7 @@ final class ViewingReports {
       SongPlays plays =
           new SongPlays(show, inquiry.log().part(ShowNotes.KIND).of(show.id()).songs());
       ClusterFile cluster = inquiry.cluster();
-      try (OperatorClient client = inquiry.client(cluster, ViewingQuery.TIMEOUT)) {
+      try (OperatorClient client = inquiry.clientFor(request, cluster, ViewingQuery.TIMEOUT)) {
         ViewingQuery query = new ViewingQuery("", show.id(), span.sinceMs(), span.untilMs());
         for (String next = Slice.ALL.toString(); next != null; ) {
           Page page = page(only(version, sites(cluster, client)), query.among(Slice.parse(next)));

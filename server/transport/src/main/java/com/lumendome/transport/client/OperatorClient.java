@@ -52,7 +52,7 @@ public final class OperatorClient implements AutoCloseable {
   private static final int MOST_CONNECTIONS = 4_096;
 
   private final ClusterFile cluster;
-  private final String token;
+  private final String authorization;
   private final CloseableHttpClient client;
 
   /** The dashboard asks every node twice a second, and the cluster file finds one by a search. */
@@ -76,24 +76,30 @@ public final class OperatorClient implements AutoCloseable {
       ClusterFile cluster, String token, List<X509Certificate> authorities, Duration timeout) {
     this(
         cluster,
-        token,
+        "Bearer " + token,
         Tls.operatorClient(authorities, cluster.members(), Optional.empty()),
         timeout);
   }
 
   /** For a node that blocks on its calls. It shows its certificate, and has no credential. */
   public static OperatorClient asNode(ClusterFile cluster, String id, Duration timeout) {
+    return asNode(cluster, id, Optional.empty(), timeout);
+  }
+
+  /** The same, with the authorization header of the caller on whose behalf the node asks. */
+  public static OperatorClient asNode(
+      ClusterFile cluster, String id, Optional<String> authorization, Duration timeout) {
     Keys keys = new Keys(cluster.settings().keys());
     return new OperatorClient(
         cluster,
-        "none",
+        authorization.orElse("Bearer none"),
         Tls.operatorClient(keys.authorities(), cluster.members(), Optional.of(keys.identity(id))),
         timeout);
   }
 
-  private OperatorClient(ClusterFile cluster, String token, SSLContext tls, Duration timeout) {
+  private OperatorClient(ClusterFile cluster, String authorization, SSLContext tls, Duration timeout) {
     this.cluster = cluster;
-    this.token = token;
+    this.authorization = authorization;
     Timeout silence = Timeout.of(timeout);
     ConnectionConfig connections =
         ConnectionConfig.custom()
@@ -155,7 +161,7 @@ public final class OperatorClient implements AutoCloseable {
     ClassicHttpRequest request =
         ClassicRequestBuilder.create(method)
             .setUri(base + path)
-            .setHeader("authorization", "Bearer " + token)
+            .setHeader("authorization", authorization)
             .setEntity(body.length == 0 ? null : new ByteArrayEntity(body, null))
             .build();
     try {

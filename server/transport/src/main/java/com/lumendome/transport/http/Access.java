@@ -15,6 +15,8 @@ public enum Access {
   REPORTS(false, Privilege.REPORTS),
   /** What an origin asks on behalf of a storefront. */
   ORIGIN_OR_OPERATOR(false, Privilege.OPERATOR),
+  /** The same, for what names viewers. Without TLS an origin passes its caller's credential on. */
+  CERTIFIED_ORIGIN_OR_REPORTS(false, Privilege.REPORTS),
   NODE(true, null),
   REGISTRAR(false, null),
   /** Any node, and also a trace store that has left the cluster file but has its certificate. */

@@ -21,6 +21,9 @@ final class Callers {
         || (access.forNodes && known.isNode(channel))
         || (access == Access.REGISTRAR && known.isNodeWithRole(channel, Role.REGISTRAR))
         || (access == Access.ORIGIN_OR_OPERATOR && known.isNodeWithRole(channel, Role.ORIGIN))
+        || (access == Access.CERTIFIED_ORIGIN_OR_REPORTS
+            && known.isNode(channel)
+            && known.isCertifiedAs(channel, Role.ORIGIN))
         || (access == Access.NODE_OR_FORMER_STORE && known.isCertifiedAs(channel, Role.TRACES))
         || (access == Access.CERTIFIED
             && Stream.of(Role.values()).anyMatch(role -> known.isCertifiedAs(channel, role)))

@@ -112,7 +112,7 @@ public final class ViewingDesk implements AutoCloseable {
             HeldReports.PATH,
             Access.NODE,
             request -> Response.json(arrivals.answer(request.json(HeldReports.Question.class))))
-        .get(ViewingQuery.PATH, Access.ORIGIN_OR_OPERATOR, this::answer)
+        .get(ViewingQuery.PATH, Access.CERTIFIED_ORIGIN_OR_REPORTS, this::answer)
         .get(
             DeletesImport.SITE_PATH,
             Access.OPERATOR,
