@@ -240,6 +240,7 @@ components:
         site: {type: string}
         viewer: {type: string}
         order: {type: string}
+        earlier_orders: {type: array, items: {type: string}, description: Of the tickets that were replaced in mid-play}
         country: {type: string}
         cid: {$ref: "#/components/schemas/Id"}
         sold: {$ref: "#/components/schemas/Id"}
@@ -249,6 +250,7 @@ components:
         msd: {type: [integer, "null"]}
         played_ms: {type: integer}
         played: {type: array, items: {type: array, items: {type: integer}, minItems: 2, maxItems: 2}}
+        told: {type: boolean, description: "The player has named its parts and its start"}
         blurred_ms:
           type: object
           propertyNames: {enum: [link, price, sources, cpu, seat, decoders]}

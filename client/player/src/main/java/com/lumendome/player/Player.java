@@ -702,6 +702,7 @@ public final class Player {
   }
 
   private void hangUp() {
+    reporter.hangUp();
     earlierCameras.close();
     failover.close();
     uploadRoute.close();

@@ -79,6 +79,9 @@ public enum Ability {
 
   /** The client keeps within its ticket's range. A site refuses such a ticket from any other. */
   RANGE,
+
+  /** The client's reports name the parts that it has played, once the site has asked for them. */
+  PARTS,
   ;
 
   public String word() {

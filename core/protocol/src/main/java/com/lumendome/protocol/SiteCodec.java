@@ -4,6 +4,7 @@ import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
 import static java.util.stream.Collectors.toList;
 
+import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
@@ -70,6 +71,7 @@ import org.jspecify.annotations.Nullable;
  * showing      21 | start i64
  * directions   22 | 4 times: count u8 | address text...
  * padding      23 | any bytes
+ * parts wanted 24 | time u64
  * </pre>
  */
 public final class SiteCodec {
@@ -106,6 +108,7 @@ public final class SiteCodec {
   private static final byte SHOWING_START = 21;
   private static final byte DIRECTIONS = 22;
   private static final byte PADDING = 23;
+  private static final byte PARTS_WANTED = 24;
 
   private static final List<Standing> STANDINGS =
       List.of(Standing.WAITING, Standing.SEATED, Standing.CUT_OFF);
@@ -210,6 +213,8 @@ public final class SiteCodec {
       out.put(PSNRS).putInt(psnrs.segment()).put(psnrs.table());
     } else if (message instanceof ReportTaken taken) {
       out.put(REPORT_TAKEN).putInt(taken.number());
+    } else if (message instanceof PartsWanted wanted) {
+      out.put(PARTS_WANTED).putLong(wanted.nowMs());
     } else if (message instanceof Renewed renewed) {
       Wire.putText(out.put(RENEWED), renewed.ticket());
     } else if (message instanceof Goodbye goodbye) {
@@ -282,6 +287,7 @@ public final class SiteCodec {
       case RECEIPT -> new Receipt(Digest.read(in), Wire.choice(in, OUTCOMES, "outcome"));
       case PSNRS -> new Psnrs(segment(in), Wire.bytes(in, Psnrs.ENTRIES));
       case REPORT_TAKEN -> new ReportTaken(in.getInt());
+      case PARTS_WANTED -> new PartsWanted(in.getLong());
       case RENEWED -> new Renewed(Wire.text(in));
       case GOODBYE -> new Goodbye(Wire.choice(in, REASONS, "reason"), in.getLong(), Wire.text(in));
       default -> null;

@@ -159,6 +159,13 @@ public sealed interface SiteMessage {
   /** Confirms the report of this number. With 0, it asks for the first on this connection. */
   record ReportTaken(int number) implements SiteMessage {}
 
+  /**
+   * Asks for reports that name what was played.
+   *
+   * @param nowMs the time by which the site dates its records, since 1970
+   */
+  record PartsWanted(long nowMs) implements SiteMessage {}
+
   /** Answers an upload. */
   record Receipt(Digest chunk, Outcome outcome) implements SiteMessage {}
 
@@ -206,6 +213,11 @@ public sealed interface SiteMessage {
     /** For a ticket that is good but not open yet, which the counter then tells; otherwise 0. */
     public long untilOpenMs() {
       return reason == Reason.BAD_TICKET ? counter : 0;
+    }
+
+    /** Whether another site may judge otherwise, so that a player goes on until it has asked. */
+    public boolean letsPlayOn() {
+      return reason == Reason.BAD_TICKET || reason == Reason.UNKNOWN_SHOW;
     }
   }
 

@@ -2,6 +2,7 @@ package com.lumendome.protocol;
 
 import static com.lumendome.media.Grid.TILES;
 
+import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
@@ -36,6 +37,7 @@ import java.util.List;
  * want      6 | playhead | link
  * rest      7
  * report    8 | viewing u64 | number u32 | age u32 | flags u8 | total | confirmed
+ * with parts 9 | as a report | started u64 | count u16 | (from u32 | until u32)...
  *
  * playhead  epoch u32 | position u32 | wait i32 | base from u32
  * link      rate u32 | round trip u16 | received u64
@@ -58,6 +60,7 @@ public final class ViewerCodec {
   private static final byte WANT = 6;
   private static final byte REST = 7;
   private static final byte REPORT = 8;
+  private static final byte REPORT_WITH_PARTS = 9;
   private static final int REPORT_BYTES = 18 + 2 * 32;
   private static final int LEAVING = 1;
   private static final int AT_END = 2;
@@ -130,7 +133,7 @@ public final class ViewerCodec {
             case HELD_TILES -> heldTiles(in);
             case ASK -> new Ask();
             case WANT -> new Want(playhead(in), link(in));
-            case REPORT -> report(in);
+            case REPORT, REPORT_WITH_PARTS -> report(in, type == REPORT_WITH_PARTS);
             case REST -> new Rest();
             case START -> new Start(hello(in).with(Ability.parse(Wire.text(in))));
             default -> throw new BadInputException("message type " + type + " is not known");
@@ -237,17 +240,29 @@ public final class ViewerCodec {
   }
 
   private static byte[] encodeReport(Report report) {
-    ByteBuffer out = ByteBuffer.allocate(REPORT_BYTES).put(REPORT).putLong(report.viewing());
+    Played played = report.played();
+    ByteBuffer out =
+        played == null
+            ? ByteBuffer.allocate(REPORT_BYTES).put(REPORT)
+            : ByteBuffer.allocate(REPORT_BYTES + 10 + 8 * played.parts().size())
+                .put(REPORT_WITH_PARTS);
+    out.putLong(report.viewing());
     out.putInt(report.number()).putInt(report.ageMs());
     out.put((byte) ((report.leaving() ? LEAVING : 0) | (report.atEnd() ? AT_END : 0)));
     for (Experience it : List.of(report.total(), report.confirmed())) {
       out.putInt(it.startupMs()).putInt(it.playedMs()).putInt(it.stalls()).putInt(it.stalledMs());
       out.putInt(it.moves()).putInt(it.scoredMs()).putLong(it.quality());
     }
+    if (played != null) {
+      out.putLong(played.startedMs()).putChar((char) played.parts().size());
+      for (PlayedParts.Span part : played.parts()) {
+        out.putInt(part.fromMs()).putInt(part.untilMs());
+      }
+    }
     return out.array();
   }
 
-  private static Report report(ByteBuffer in) {
+  private static Report report(ByteBuffer in, boolean withParts) {
     long viewing = in.getLong();
     int number = Wire.inRange(in.getInt(), 1, Integer.MAX_VALUE, "report number");
     int ageMs = Wire.inRange(in.getInt(), 0, Integer.MAX_VALUE, "age");
@@ -259,7 +274,18 @@ public final class ViewerCodec {
         (flags & LEAVING) != 0,
         (flags & AT_END) != 0,
         experience(in),
-        experience(in));
+        experience(in),
+        withParts ? played(in) : null);
+  }
+
+  private static Played played(ByteBuffer in) {
+    long startedMs = in.getLong();
+    int count = Wire.inRange(in.getChar(), 0, PlayedParts.MOST, "number of parts");
+    List<PlayedParts.Span> parts = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      parts.add(new PlayedParts.Span(in.getInt(), in.getInt()));
+    }
+    return new Played(startedMs, parts);
   }
 
   private static Experience experience(ByteBuffer in) {

@@ -1,5 +1,6 @@
 package com.lumendome.protocol;
 
+import org.jspecify.annotations.Nullable;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
@@ -76,6 +77,7 @@ public sealed interface ViewerMessage {
    * @param leaving the viewer has closed the player
    * @param atEnd the playhead is at the end of the show
    * @param confirmed the total of the last report that a site has confirmed, and so has counted
+   * @param played null unless the site has sent {@link SiteMessage.PartsWanted}
    */
   record Report(
       long viewing,
@@ -84,8 +86,28 @@ public sealed interface ViewerMessage {
       boolean leaving,
       boolean atEnd,
       Experience total,
-      Experience confirmed)
-      implements ViewerMessage {}
+      Experience confirmed,
+      @Nullable Played played)
+      implements ViewerMessage {
+    public Report(
+        long viewing,
+        int number,
+        int ageMs,
+        boolean leaving,
+        boolean atEnd,
+        Experience total,
+        Experience confirmed) {
+      this(viewing, number, ageMs, leaving, atEnd, total, confirmed, null);
+    }
+  }
+
+  /**
+   * All that a viewing has played so far.
+   *
+   * @param startedMs when it began, since 1970, by the clock of the first site that asked. A
+   *     player's own clock stands while its device sleeps, so its age cannot date it later
+   */
+  record Played(long startedMs, List<PlayedParts.Span> parts) {}
 
   /** An encoded {@link com.lumendome.media.TraceChunk}, to be answered by a receipt. */
   record Upload(byte[] chunk) implements ViewerMessage {}

@@ -1,7 +1,7 @@
 package com.lumendome.storefront;
 
 import com.lumendome.edge.viewings.archive.ViewingRecord;
-import com.lumendome.edge.viewings.archive.ViewingTally.Part;
+import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.Song;
 import java.util.LinkedHashSet;

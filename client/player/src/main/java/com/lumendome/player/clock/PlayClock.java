@@ -1,5 +1,7 @@
 package com.lumendome.player.clock;
 
+import java.util.List;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.media.Grid;
 import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.PlaybackState;
@@ -40,6 +42,11 @@ public final class PlayClock {
   private long guessedStartUs;
 
   private boolean siteIsShortOfCpu;
+  private final PlayedParts parts = new PlayedParts();
+
+  /** Where the playhead was last put. It has played all from there to its position. */
+  private long runFromUs;
+
   private long playedUs;
   private long stalledUs;
   private int stalls;
@@ -51,6 +58,7 @@ public final class PlayClock {
   public PlayClock(TileBuffer buffer, long positionUs, long startAtUs) {
     this.buffer = buffer;
     this.positionUs = positionUs;
+    this.runFromUs = positionUs;
     this.atUs = startAtUs;
     this.dueAtUs = startAtUs;
     buffer.moveTo(segment());
@@ -203,9 +211,20 @@ public final class PlayClock {
   }
 
   private void moveTo(long toUs, long startAtUs) {
+    noteRun();
+    runFromUs = toUs;
     positionUs = toUs;
     atUs = startAtUs;
     buffer.moveTo(segment());
+  }
+
+  private void noteRun() {
+    parts.add((int) (runFromUs / 1_000), (int) (positionUs / 1_000));
+  }
+
+  public List<PlayedParts.Span> playedParts() {
+    noteRun();
+    return parts.list();
   }
 
   /** The still of a kept place is no part of the showing. */

@@ -198,7 +198,9 @@ public final class Connections {
   }
 
   public void close(SiteConnection connection) {
-    connection.socket.close();
+    if (!connection.keptForLastReport) {
+      connection.socket.close();
+    }
     connection.media = null; // A walk that is under way must not take it for a site that serves.
     all = all.stream().filter(it -> !it.equals(connection)).collect(toList());
     playing = connection.equals(playing) ? null : playing;
@@ -214,6 +216,7 @@ public final class Connections {
         EnumSet.of(
             Ability.HEDGE,
             Ability.REPORT,
+            Ability.PARTS,
             Ability.WAIT,
             Ability.REFUGES,
             Ability.QUEUE,

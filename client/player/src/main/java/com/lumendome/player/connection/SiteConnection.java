@@ -61,6 +61,12 @@ public final class SiteConnection {
   /** The site's id; empty until it has said. */
   public String site = "";
 
+  /** Whether the site has asked for reports that name what was played. */
+  public boolean wantsParts;
+
+  /** Whether the reporter has taken over the closing of its socket. */
+  public boolean keptForLastReport;
+
   public Pace pace = Pace.USUAL;
   public List<Neighbor> neighbors = List.of();
   public List<Neighbor> refuges = List.of();

@@ -2,6 +2,7 @@ package com.lumendome.player.report;
 
 import static com.lumendome.media.Numbers.clamp;
 
+import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.media.Pose;
 import com.lumendome.player.buffer.TileBuffer;
 import com.lumendome.player.clock.PlayClock;
@@ -28,6 +29,9 @@ public final class ExperienceReporter {
   /** Several sites may keep a player waiting. The last report is confirmed well within this. */
   private static final long WAITING_GAP_US = 1_500_000;
 
+  /** The buffer plays on for 3 s while other sites are asked, and the site listens for 5 s. */
+  private static final long DISMISSED_US = 4_000_000;
+
   private final long viewing;
   private final PlayClock clock;
   private final TileBuffer buffer;
@@ -38,6 +42,12 @@ public final class ExperienceReporter {
 
   /** A connection whose site keeps the player waiting for a welcome, and has just asked. */
   private @Nullable SiteConnection asker;
+
+  /** A connection whose site has objected, and waits to hear how far play has gone on. */
+  private @Nullable SiteConnection dismissed;
+
+  /** Since 1970; 0 until a site has told the time. */
+  private long startedMs;
 
   private @Nullable Report sent;
   private boolean sentHere;
@@ -60,6 +70,15 @@ public final class ExperienceReporter {
   public void receive(SiteConnection from, SiteMessage message) {
     if (message instanceof Psnrs psnrs) {
       quality.learn(psnrs);
+    } else if (message instanceof SiteMessage.PartsWanted wanted) {
+      from.wantsParts = true;
+      startedMs = startedMs == 0 ? wanted.nowMs() - ms(from.heardAtUs - openedAtUs) : startedMs;
+    } else if (message instanceof SiteMessage.Goodbye goodbye) {
+      if (goodbye.letsPlayOn() && from.equals(taker) && from.wantsParts && from.media != null) {
+        hangUp();
+        dismissed = from;
+        from.keptForLastReport = true;
+      }
     } else if (message instanceof ReportTaken answer) {
       if (answer.number() == 0 && from.media == null) {
         asker = from;
@@ -91,6 +110,16 @@ public final class ExperienceReporter {
     if (playing != null && playing.equals(taker)) {
       send(playing, moves, leaving, nowUs);
       sentHere = true;
+    } else if (dismissed != null) {
+      send(dismissed, moves, leaving, nowUs);
+    }
+  }
+
+  /** Closes the connection that it has kept for a last report. */
+  public void hangUp() {
+    if (dismissed != null) {
+      dismissed.socket.close();
+      dismissed = null;
     }
   }
 
@@ -108,12 +137,21 @@ public final class ExperienceReporter {
       sentHere = false;
     }
     asker = null;
+    if (dismissed != null && (leaving || nowUs - dismissed.heardAtUs >= DISMISSED_US)) {
+      if (dismissed.equals(taker)) {
+        send(dismissed, moves, leaving, nowUs);
+      }
+      hangUp();
+    }
   }
 
   private void send(SiteConnection to, int moves, boolean leaving, long nowUs) {
     int number = sent == null ? 1 : sent.number() + 1;
     int ageMs = ms(nowUs - openedAtUs);
-    sent = new Report(viewing, number, ageMs, leaving, clock.finished(), total(moves), confirmed);
+    Played played = to.wantsParts ? new Played(startedMs, clock.playedParts()) : null;
+    sent =
+        new Report(
+            viewing, number, ageMs, leaving, clock.finished(), total(moves), confirmed, played);
     to.socket.send(sent);
     sentAtUs = nowUs;
     toldStalling = clock.stalling();

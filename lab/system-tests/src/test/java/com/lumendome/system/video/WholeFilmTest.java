@@ -316,6 +316,8 @@ class WholeFilmTest {
             Map.of(),
             List.of(),
             null,
+            null,
+            List.of(),
             null);
     Path records = Files.createDirectories(club.cluster().dataFolder("s1").resolve("viewings"));
     Files.write(

@@ -1,11 +1,18 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.edge.viewings.archive.PlayedSeconds;
+import com.lumendome.edge.viewings.archive.Orders;
+import com.lumendome.protocol.ViewerMessage.Played;
+import com.lumendome.media.range.ShowRange;
+import java.util.TreeMap;
+import java.util.List;
+import java.util.Map;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallHistory;
 import com.lumendome.edge.viewings.archive.Stretch;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
@@ -21,8 +28,16 @@ final class OpenViewing {
   /** A player that comes back within this time goes on in the same record. */
   private static final long LINGER_US = 10_000_000;
 
+  /** A report may have waited so long to be read, or have been dated by a clock so far ahead. */
+  private static final long SLACK_MS = 300_000;
+
   private final Viewings.Key key;
   private final long cameMs;
+  private final Map<String, Long> blurredMs = new TreeMap<>();
+
+  /** What the bids have shown here, and what the player has told of all its sites. */
+  private final PlayedParts parts = new PlayedParts();
+
   private final StallHistory stalls = new StallHistory();
 
   /** The connection that spoke last. An older one's end says nothing of the viewing. */
@@ -46,8 +61,9 @@ final class OpenViewing {
   private int positionMs;
   private int bytesPerSecond;
   private long bytes;
-  private Sale sale = Sale.PLAIN;
-  private ViewingTally tally = ViewingTally.NOTHING;
+  private boolean told;
+  private List<String> orders = List.of();
+  private @Nullable String country;
   private ViewingRecord.@Nullable Trouble trouble;
   private int refusals;
   private Ending ending = Ending.REFUSED;
@@ -85,9 +101,33 @@ final class OpenViewing {
     return claim;
   }
 
+  /** Takes the start and the parts that a report names. False if it claims too much to be true. */
+  boolean takePlayed(Report report, ShowRange range) {
+    Played played = report.played();
+    if (played == null) {
+      return true;
+    }
+    long claimedMs = played.startedMs();
+    // Each end of a part was cut to a whole ms.
+    long lengthMs = played.parts().stream().mapToLong(it -> it.lengthMs() - 1).sum();
+    long fromMs = told ? startedMs : claimedMs;
+    if (claimedMs <= 0
+        || claimedMs > heardMs + SLACK_MS
+        || lengthMs > Math.min(report.total().playedMs(), heardMs - fromMs + SLACK_MS)) {
+      return false;
+    }
+    startedMs = fromMs;
+    told = true;
+    addParts(played.parts(), range);
+    return true;
+  }
+
   /** A connection that has been replaced may still be read. Its stalls are the later one's too. */
   Stretch estimate(ViewingTap from, long helloUs, PlayheadWatch watch, Bid bid) {
     takeFrom(from);
+    if (lastHelloUs == Long.MIN_VALUE && refusals == 0) {
+      startedMs = heardMs - (heardUs - helloUs) / 1_000;
+    }
     boolean replaced = helloUs < lastHelloUs;
     Stretch seen = watch.take();
     Stretch stretch = replaced ? Stretch.estimated(seen.playedMs(), 0, 0) : seen;
@@ -112,6 +152,8 @@ final class OpenViewing {
   void sketch(ViewingTap from, Hello hello, Stretch seen, Bid bid) {
     markAsPiece(hello);
     bytes = from.peekBytes();
+    blurredMs.putAll(from.peekBlur());
+    addParts(from.parts(), from.sale().range());
     unreported = seen;
     goOn(from, seen, bid);
   }
@@ -201,7 +243,7 @@ final class OpenViewing {
         sum(total.stalledMs(), unreported.stalledMs()),
         lastStallMs,
         qualityDb(),
-        viewing == null ? null : total.moves(),
+        viewing == null ? null : sum(total.moves(), ending == Ending.MOVED ? 1 : 0),
         refusals,
         positionMs,
         bytesPerSecond == 0 ? null : bytesPerSecond / 125,
@@ -214,20 +256,32 @@ final class OpenViewing {
         stalls.list(),
         trouble,
         Objects.toString(key.sold(), null),
-        tally.blurredMs(),
-        tally.played(),
-        sale.order().isEmpty() ? null : sale.order(),
-        sale.country().isEmpty() ? null : sale.country());
+        new TreeMap<>(blurredMs),
+        PlayedSeconds.of(parts.list(), told),
+        told ? true : null,
+        Orders.latest(orders),
+        Orders.earlier(orders),
+        country);
   }
 
-  private void takeFrom(ViewingTap connected) {
+  void takeFrom(ViewingTap connected) {
     bytes += connected.takeBytes();
-    tally = tally.plus(connected.takeTally());
+    connected.takeBlur().forEach((limit, ms) -> blurredMs.merge(limit, ms, Long::sum));
+    addParts(connected.parts(), connected.sale().range());
+  }
+
+  private void addParts(List<PlayedParts.Span> more, ShowRange range) {
+    for (PlayedParts.Span part : more) {
+      parts.add(
+          Math.max(part.fromMs(), range.fromS() * Grid.SEGMENT_MS),
+          Math.min(part.untilMs(), range.untilS() * Grid.SEGMENT_MS));
+    }
   }
 
   private Stretch goOn(ViewingTap from, Stretch stretch, Bid bid) {
     connection = from;
-    sale = from.sale();
+    orders = Orders.followedBy(orders, from.sale().order());
+    country = from.sale().country().isEmpty() ? country : from.sale().country();
     ending = Ending.WATCHING;
     cause = null;
     positionMs = bid.playhead().positionMs();

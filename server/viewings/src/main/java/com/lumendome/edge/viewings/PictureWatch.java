@@ -1,7 +1,7 @@
 package com.lumendome.edge.viewings;
 
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.PictureLimit;
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Grid;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -19,7 +19,7 @@ final class PictureWatch {
   private static final int SLACK_MS = 2_000;
 
   private final Map<PictureLimit, Long> limitedMs = new EnumMap<>(PictureLimit.class);
-  private ViewingTally earlier = ViewingTally.NOTHING;
+  private final PlayedParts parts = new PlayedParts();
   private Playhead last;
   private long lastUs;
   private int fromMs;
@@ -35,7 +35,7 @@ final class PictureWatch {
     long sinceUs = nowUs - lastUs;
     int movedMs = next.positionMs() - last.positionMs();
     if (next.epoch() != last.epoch() || movedMs < 0 || movedMs > sinceUs / 1_000 + SLACK_MS) {
-      earlier = take();
+      parts.add(fromMs, last.positionMs());
       fromMs = next.positionMs();
     } else if (!next.paused()) {
       limitedMs.merge(limit(bid, ofSite), Math.min(movedMs, sinceUs / 1_000), Long::sum);
@@ -44,19 +44,23 @@ final class PictureWatch {
     lastUs = nowUs;
   }
 
-  /** What has happened since the last call. */
-  ViewingTally take() {
+  /** All of the stay's. */
+  List<PlayedParts.Span> parts() {
+    parts.add(fromMs, last.positionMs());
+    return parts.list();
+  }
+
+  /** The time played since the last {@link #forgetBlur}, by what limited the picture. */
+  Map<String, Long> blurredMs() {
     Map<String, Long> blurred = new TreeMap<>();
     limitedMs.remove(PictureLimit.NONE);
     limitedMs.forEach((limit, ms) -> blurred.put(limit.word(), ms));
     blurred.values().removeIf(ms -> ms == 0);
-    ViewingTally.Part part = new ViewingTally.Part(seconds(fromMs), seconds(last.positionMs()));
-    ViewingTally all =
-        earlier.plus(new ViewingTally(blurred, part.seconds() > 0 ? List.of(part) : List.of()));
+    return blurred;
+  }
+
+  void forgetBlur() {
     limitedMs.clear();
-    earlier = ViewingTally.NOTHING;
-    fromMs = last.positionMs();
-    return all;
   }
 
   /** Of several limits, the one without whose end the others would not matter. */
@@ -70,9 +74,5 @@ final class PictureWatch {
     return ofSite == PictureLimit.NONE && bid.maxLevel() < Grid.TOP_LEVEL
         ? PictureLimit.DECODERS
         : ofSite;
-  }
-
-  private static int seconds(int ms) {
-    return (ms + 500) / 1_000;
   }
 }

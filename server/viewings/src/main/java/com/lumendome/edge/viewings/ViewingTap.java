@@ -1,11 +1,12 @@
 package com.lumendome.edge.viewings;
 
+import java.util.Map;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.StallCause;
 import com.lumendome.edge.viewings.archive.Stretch;
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
@@ -34,7 +35,10 @@ public final class ViewingTap {
   /** As often as a player reports. */
   private static final long ESTIMATE_US = 10_000_000;
 
-  /** A first report takes under a second, but 30 s at a site that is short of CPU. */
+  /**
+   * What the bids show is noted this often. A first report takes under a second, but 30 s at a site
+   * that is short of CPU, as do the later ones.
+   */
   private static final long SKETCH_US = 5_000_000;
 
   /** These end a connection that its player has no use for. */
@@ -59,6 +63,9 @@ public final class ViewingTap {
 
   /** Null between stays. */
   private @Nullable Stay stay;
+
+  /** The last stay, if a goodbye has ended it. Its player may report how far it has played on. */
+  private @Nullable Stay dismissed;
 
   /** A connection is one player's, so any other number is ignored. */
   private @Nullable Long viewing;
@@ -114,6 +121,9 @@ public final class ViewingTap {
     if (stay == null) {
       if (message instanceof Start(Hello hello)) {
         begin(hello);
+      } else if (message instanceof Report report && dismissed != null && isOwn(report)) {
+        stay = dismissed;
+        take(dismissed, report);
       }
     } else if (message instanceof Bid bid) {
       follow(stay, bid);
@@ -174,11 +184,22 @@ public final class ViewingTap {
     return fresh;
   }
 
-  /** What no record has yet. The metrics count it now. */
-  ViewingTally takeTally() {
-    ViewingTally fresh = picture.take();
+  /** What no record has yet. */
+  Map<String, Long> peekBlur() {
+    return picture.blurredMs();
+  }
+
+  /** The metrics count it now. */
+  Map<String, Long> takeBlur() {
+    Map<String, Long> fresh = peekBlur();
+    picture.forgetBlur();
     viewings.countBlur(fresh);
     return fresh;
+  }
+
+  /** All that the last stay's bids have shown. */
+  List<PlayedParts.Span> parts() {
+    return picture.parts();
   }
 
   StallCause stallCause() {
@@ -189,7 +210,12 @@ public final class ViewingTap {
     return trouble;
   }
 
+  private boolean isOwn(Report report) {
+    return viewing != null && viewing == report.viewing();
+  }
+
   private void begin(Hello hello) {
+    dismissed = null;
     judge = new StallJudge(viewings.insight(), show, hello, clockUs.getAsLong());
     picture = new PictureWatch(hello.playhead(), clockUs.getAsLong());
     stay = hello.can(Ability.STANDBY) ? null : new Stay(hello, clockUs.getAsLong());
@@ -217,13 +243,15 @@ public final class ViewingTap {
       now.estimateAtUs = nowUs + ESTIMATE_US;
       estimate(now, bid);
     }
-    if (now.report == null
-        && now.hello.can(Ability.REPORT)
-        && nowUs - now.sketchedUs >= SKETCH_US) {
+    if (now.hello.can(Ability.REPORT) && nowUs - now.sketchedUs >= SKETCH_US) {
       now.sketchedUs = nowUs;
-      Stretch seen = now.watch.peek();
-      viewings.sketch(
-          key(null), this, open -> open.sketch(this, now.hello, seen, bid), now.helloUs);
+      if (now.report == null) {
+        Stretch seen = now.watch.peek();
+        viewings.sketch(
+            key(null), this, open -> open.sketch(this, now.hello, seen, bid), now.helloUs);
+      } else {
+        viewings.catchUp(key(viewing), this);
+      }
     }
   }
 
@@ -234,7 +262,7 @@ public final class ViewingTap {
         viewings.audience().plays(this, key(viewing));
       }
     }
-    if (viewing == report.viewing() && now.hello.can(Ability.REPORT)) {
+    if (isOwn(report) && now.hello.can(Ability.REPORT)) {
       now.report = report;
       now.justReported = true;
       judge.catchUp(now.lastBid(), clockUs.getAsLong());
@@ -275,6 +303,7 @@ public final class ViewingTap {
   private void endAs(Ending ending, @Nullable String cause) {
     Stay ended = stay;
     stay = null;
+    dismissed = ended != null && ended.goodbye != null && ended.report != null ? ended : null;
     viewings.audience().ends(this, ending);
     viewings.dropSketch(this);
     if (ended == null || (ended.bid == null && ended.report == null)) {
@@ -286,7 +315,8 @@ public final class ViewingTap {
     if (ended.report == null) {
       if (ending == Ending.MOVED
           && ended.hello.can(Ability.REPORT)
-          && nowUs - ended.helloUs < SKETCH_US) {
+          && nowUs - ended.helloUs < SKETCH_US
+          && parts().isEmpty()) {
         return; // The next site will have all of it, but for these few bytes.
       }
       estimate(ended, ended.lastBid());

@@ -5,7 +5,6 @@ import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Stretch;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
-import com.lumendome.edge.viewings.archive.ViewingTally;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.ViewerMessage.Bid;
@@ -80,6 +79,11 @@ public final class Viewings {
     insight = site;
   }
 
+  /** Dates the records. */
+  public InstantSource wall() {
+    return wall;
+  }
+
   SiteInsight insight() {
     return insight;
   }
@@ -110,6 +114,20 @@ public final class Viewings {
           if (claim != null) {
             take(claim);
           }
+          if (!viewing.takePlayed(report, from.sale().range())) {
+            meters.doubted.increment();
+          }
+        });
+  }
+
+  /** Adds to a record what its connection's bids have shown since, so that a crash keeps that. */
+  void catchUp(Key key, ViewingTap from) {
+    open.computeIfPresent(
+        key,
+        (_, viewing) -> {
+          viewing.heard(wall.millis(), clockUs.getAsLong());
+          viewing.takeFrom(from);
+          return viewing;
         });
   }
 
@@ -143,8 +161,8 @@ public final class Viewings {
     meters.addUncertain(allowed(claim));
   }
 
-  void countBlur(ViewingTally tally) {
-    meters.addBlur(tally.blurredMs());
+  void countBlur(Map<String, Long> blurredMs) {
+    meters.addBlur(blurredMs);
   }
 
   /** A viewer who has lost its site plays here. */

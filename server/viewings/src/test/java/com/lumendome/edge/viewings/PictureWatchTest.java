@@ -3,10 +3,11 @@ package com.lumendome.edge.viewings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.viewings.archive.FoundViewings;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
-import com.lumendome.edge.viewings.archive.ViewingTally.Part;
+import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -91,7 +92,7 @@ class PictureWatchTest {
       play(2, 1, 5);
     }
 
-    assertThat(record().played()).hasSize(64).startsWith(new Part(0, 30));
+    assertThat(record().played()).hasSize(PlayedParts.MOST).startsWith(new Part(0, 30));
   }
 
   private Viewings open(String id) {

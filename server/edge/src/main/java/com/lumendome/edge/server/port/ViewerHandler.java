@@ -37,7 +37,7 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private final Channel channel;
   private final Hello hello;
   private Runnable stopWatching;
-  private boolean canReport;
+  private Hello latestHello;
   private byte @Nullable [] ping;
   private @Nullable Future<?> expiry;
 
@@ -48,7 +48,7 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
     visit.countBytesWith(link::messageBytes);
     link.tellOfGoodbyes(visit::told);
     this.hello = hello;
-    canReport = hello.can(Ability.REPORT);
+    latestHello = hello;
     stopWatching = watch(watcher);
     channel
         .closeFuture()
@@ -111,7 +111,9 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
       if (frame instanceof BinaryWebSocketFrame
           && ViewerCodec.decode(frame.content().nioBuffer()) instanceof ViewerMessage.Report last) {
         visit.receive(last);
-        link.stopAwaitingLastReport();
+        if (!link.playsOn()) {
+          link.stopAwaitingLastReport();
+        }
       }
     } else if (!link.hasEnded()) {
       switch (frame) {
@@ -126,9 +128,9 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
   private void pass(ViewerMessage message) {
     if (message instanceof ViewerMessage.Start(Hello latest)) {
       cancelExpiry();
-      canReport = latest.can(Ability.REPORT);
+      latestHello = latest;
     } else if (message instanceof Bid || message instanceof ViewerMessage.Rest) {
-      link.expectLastReport(canReport && message instanceof Bid);
+      link.expectLastReport(latestHello.can(Ability.REPORT) && message instanceof Bid, latestHello.can(Ability.PARTS));
     }
     if (message instanceof Bid bid && bid.urgent()) {
       link.answers.urgentBidRead(bid.number());

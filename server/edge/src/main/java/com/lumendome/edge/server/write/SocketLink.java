@@ -2,6 +2,8 @@ package com.lumendome.edge.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.time.InstantSource;
+import java.time.Instant;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.site.link.PictureLimit;
@@ -38,6 +40,9 @@ public final class SocketLink implements ViewerLink {
    */
   private static final long LINGER_MS = 1_000;
 
+  /** A player that one site has objected to plays on for 3 s, while it asks the others. */
+  private static final long PLAYING_ON_MS = 5_000;
+
   public final AnswerTimer answers;
 
   private final Channel channel;
@@ -50,7 +55,10 @@ public final class SocketLink implements ViewerLink {
   private final TcpWatch watch;
   private final UnreadMedia unread = new UnreadMedia();
   private volatile PictureLimit limit = PictureLimit.NONE;
+  private volatile Optional<InstantSource> wall = Optional.empty();
   private volatile boolean ended; // set by the event loop
+  private boolean tellsParts; // the event loop only
+  private boolean playsOn; // the event loop only
   private long messageBytes; // the event loop only
   private volatile Supplier<Optional<Digest>> fallback = Optional::empty;
   private volatile Optional<Digest> sold = Optional.empty();
@@ -97,6 +105,16 @@ public final class SocketLink implements ViewerLink {
   @Override
   public @Nullable TcpState tcp() {
     return watch.latest(sentBytes);
+  }
+
+  @Override
+  public void recordedBy(InstantSource clock) {
+    wall = Optional.of(clock);
+  }
+
+  @Override
+  public Optional<Instant> timeOfRecords() {
+    return wall.map(InstantSource::instant);
   }
 
   @Override
@@ -205,13 +223,21 @@ public final class SocketLink implements ViewerLink {
       } else {
         sayClose();
       }
-      channel.eventLoop().schedule(this::stopLingering, LINGER_MS, MILLISECONDS);
+      channel
+          .eventLoop()
+          .schedule(this::stopLingering, playsOn ? PLAYING_ON_MS : LINGER_MS, MILLISECONDS);
     }
   }
 
   /** On the event loop: whether the viewer would answer a goodbye with its last report. */
-  public void expectLastReport(boolean expected) {
+  public void expectLastReport(boolean expected, boolean withParts) {
     reports = expected;
+    tellsParts = expected && withParts;
+  }
+
+  /** On the event loop: whether a further report follows the goodbye's, when play has stopped. */
+  public boolean playsOn() {
+    return playsOn;
   }
 
   /** On the event loop. */
@@ -230,6 +256,7 @@ public final class SocketLink implements ViewerLink {
   private void said(Goodbye goodbye) {
     goodbyes.accept(goodbye);
     awaitsReport = reports && goodbye.reason() != SiteMessage.Reason.BAD_MESSAGE;
+    playsOn = tellsParts && goodbye.letsPlayOn();
   }
 
   private void sayClose() {

@@ -1,5 +1,7 @@
 package com.lumendome.edge.site.link;
 
+import java.time.InstantSource;
+import java.time.Instant;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
@@ -51,6 +53,14 @@ public interface ViewerLink {
 
   default Sale sale() {
     return Sale.PLAIN;
+  }
+
+  /** Says that the viewing is recorded, and by which clock. Call it before the site has the link. */
+  default void recordedBy(InstantSource wall) {}
+
+  /** Empty unless the viewing is recorded. */
+  default Optional<Instant> timeOfRecords() {
+    return Optional.empty();
   }
 
   /** Says what, as far as the site knows, holds the viewer's picture down. */

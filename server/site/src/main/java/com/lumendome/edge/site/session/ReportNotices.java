@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.SiteMessage.Psnrs;
@@ -60,6 +61,12 @@ public final class ReportNotices {
     }
     if (!asked) {
       asked = true;
+      if (session.hello.can(Ability.PARTS)) {
+        session
+            .link
+            .timeOfRecords()
+            .ifPresent(now -> session.outbox.addNotice(new PartsWanted(now.toEpochMilli())));
+      }
       session.outbox.addNotice(new ReportTaken(0));
     }
     int playing = session.clock.segment(nowUs);

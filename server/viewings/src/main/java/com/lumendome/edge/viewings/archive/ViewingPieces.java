@@ -16,6 +16,9 @@ public final class ViewingPieces {
   /** A report may have been held up on its way, and a player that moves is briefly at two sites. */
   static final long SLACK_MS = 2_000;
 
+  /** A site ends a line so long after it has last heard the player. */
+  static final long UNNOTICED_MS = 4_000;
+
   /** A player that has lost its site finds another within this time, or its viewer gives up. */
   static final long GAP_MS = 120_000;
 

@@ -23,13 +23,16 @@ import java.util.stream.Stream;
  *
  * @param viewer empty for all
  * @param show an id or a title; empty for all
- * @param sinceMs since 1970, as is {@code untilMs}
+ * @param sinceMs since 1970, as is {@code untilMs}. The span includes its start and not its end
  */
 public record ViewingQuery(String viewer, String show, long sinceMs, long untilMs, Slice viewers) {
   /** A site may read all its records before it finds one. */
   public static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   public static final String PATH = "/v1/viewings";
+
+  /** A site brings the line of a viewing that is under way up to date more often than this. */
+  private static final long UNHEARD_MS = 15_000;
 
   private static final Pattern PLAIN_VIEWER = Pattern.compile("\"viewer\":\"([^\"\\\\]*+)\"");
   private static final String UNTITLED = "\"title\":\"\"";
@@ -132,7 +135,8 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
   }
 
   boolean spans(ViewingRecord record) {
-    return record.ts() >= sinceMs && record.started() <= untilMs;
+    long unheardMs = record.end().equals(Ending.WATCHING.word()) ? UNHEARD_MS : 0;
+    return record.ts() + unheardMs >= sinceMs && record.started() < untilMs;
   }
 
   /** The spans before and after this one in which these lines' viewings may have others. */

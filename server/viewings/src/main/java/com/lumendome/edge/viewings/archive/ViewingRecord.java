@@ -1,5 +1,8 @@
 package com.lumendome.edge.viewings.archive;
 
+import java.util.TreeMap;
+import java.util.Comparator;
+import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -43,8 +46,11 @@ import org.jspecify.annotations.Nullable;
  * @param trouble what was wrong when a connection last ended badly here
  * @param sold the show in the ticket, if {@code cid} is its twin. It and the rest are absent before
  *     release 0.7.0
- * @param blurredMs as in {@link ViewingTally}, and so is {@code played}
- * @param order the shop's number in its ticket
+ * @param blurredMs the time played here with less than the sharpest picture, by what limited it
+ * @param played what this site's bids have shown, and what the player has told it
+ * @param told true if the player has named its parts and its start; else null, as before 0.8.0
+ * @param order the shop's number in its latest ticket that had one
+ * @param earlierOrders those in the tickets that were replaced
  * @param country of the viewer's address, if the site's table has countries
  */
 public record ViewingRecord(
@@ -79,11 +85,20 @@ public record ViewingRecord(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
         Map<String, Long> blurredMs,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
-        List<ViewingTally.Part> played,
+        List<PlayedSeconds.Part> played,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean told,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String order,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(contentNulls = Nulls.FAIL)
+        List<String> earlierOrders,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String country) {
   public static final String FIRST = "first";
   public static final String LATER = "later";
+
+  /** A later line goes by the player's age, which lacks the time that its device has slept. */
+  private static final Comparator<ViewingRecord> FIRST_TO_DATE =
+      Comparator.comparing((ViewingRecord it) -> it.told == null)
+          .thenComparingLong(it -> Objects.requireNonNullElse(it.came, it.ts))
+          .thenComparingLong(ViewingRecord::started);
 
   /** {@code cause} is a {@link StallCause}'s word. */
   public record Trouble(long at, String cause) {}
@@ -95,12 +110,37 @@ public record ViewingRecord(
     stalls = Objects.requireNonNullElse(stalls, List.of());
     blurredMs = Objects.requireNonNullElse(blurredMs, Map.of());
     played = Objects.requireNonNullElse(played, List.of());
+    earlierOrders = Objects.requireNonNullElse(earlierOrders, List.of());
   }
 
-  private static ViewingTally tallyOf(Collection<ViewingRecord> records) {
-    return records.stream()
-        .map(it -> new ViewingTally(it.blurredMs, it.played))
-        .reduce(ViewingTally.NOTHING, ViewingTally::plus);
+  /** Of what each line has only a part. */
+  private record Sum(
+      Map<String, Long> blurredMs,
+      List<PlayedSeconds.Part> played,
+      boolean told,
+      List<String> orders,
+      @Nullable String country) {
+    static Sum of(Collection<ViewingRecord> lines) {
+      Map<String, Long> blurredMs = new TreeMap<>();
+      List<String> orders = List.of();
+      String country = null;
+      for (ViewingRecord line :
+          lines.stream().sorted(Comparator.comparingLong(ViewingRecord::ts)).toList()) {
+        line.blurredMs.forEach((cause, ms) -> blurredMs.merge(cause, ms, Long::sum));
+        for (String earlier : line.earlierOrders) {
+          orders = Orders.followedBy(orders, earlier);
+        }
+        orders = Orders.followedBy(orders, Objects.requireNonNullElse(line.order, ""));
+        country = line.country == null ? country : line.country;
+      }
+      boolean told = lines.stream().anyMatch(it -> it.told != null);
+      return new Sum(
+          blurredMs,
+          PlayedSeconds.unite(lines.stream().flatMap(it -> it.played.stream()), told),
+          told,
+          orders,
+          country);
+    }
   }
 
   /** As it stands once the process that wrote it has gone. */
@@ -117,7 +157,7 @@ public record ViewingRecord(
     return new ViewingRecord(
         ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
         qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, mark, came, bytes, stalls,
-        trouble, sold, blurredMs, played, order, country);
+        trouble, sold, blurredMs, played, told, order, earlierOrders, country);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */
@@ -128,10 +168,10 @@ public record ViewingRecord(
             .filter(it -> it != null && bsa > 0)
             .max(Long::compare)
             .orElse(null);
-    ViewingTally tally = tallyOf(lines);
+    Sum sum = Sum.of(lines);
     return new ViewingRecord(
         ts,
-        started,
+        Collections.min(lines, FIRST_TO_DATE).started,
         site,
         viewer,
         cid,
@@ -157,10 +197,12 @@ public record ViewingRecord(
         StallHistory.of(lines, this, troubles),
         trouble,
         sold,
-        tally.blurredMs(),
-        tally.played(),
-        order,
-        country);
+        sum.blurredMs,
+        sum.played,
+        sum.told ? true : null,
+        Orders.latest(sum.orders),
+        Orders.earlier(sum.orders),
+        sum.country);
   }
 
   /** Null if none of them has a count. */
@@ -179,9 +221,10 @@ public record ViewingRecord(
 
   /** With a piece of the same viewing. The reports hold all that went before the last of them. */
   ViewingRecord with(ViewingRecord part) {
-    boolean follows = part.ts >= ts && part.started >= ts - ViewingPieces.SLACK_MS;
+    long leftMs = Math.max(Objects.requireNonNullElse(came, 0L), ts - ViewingPieces.UNNOTICED_MS);
+    boolean follows = part.ts >= ts && part.started >= leftMs - ViewingPieces.SLACK_MS;
     ViewingRecord last = follows && (part.playedMs > 0 || !wasLeft()) ? part : this;
-    ViewingTally tally = tallyOf(List.of(this, part));
+    Sum sum = Sum.of(List.of(this, part));
     int playedInAll =
         Math.clamp((long) playedMs + (follows ? part.playedMs : 0), 0, Integer.MAX_VALUE);
     int refused = part.site.equals(site) ? refusals + part.refusals : last.refusals;
@@ -213,9 +256,11 @@ public record ViewingRecord(
         stalls,
         trouble,
         sold,
-        tally.blurredMs(),
-        tally.played(),
-        order,
-        country);
+        sum.blurredMs,
+        sum.played,
+        sum.told ? true : null,
+        Orders.latest(sum.orders),
+        Orders.earlier(sum.orders),
+        sum.country);
   }
 }

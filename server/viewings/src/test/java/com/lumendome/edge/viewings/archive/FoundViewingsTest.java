@@ -87,6 +87,8 @@ class FoundViewingsTest {
         Map.of(),
         List.of(),
         null,
+        null,
+        List.of(),
         null);
   }
 }
