@@ -83,6 +83,7 @@ class CodecTest {
         new Renewed("a.b.c"),
         new SiteMessage.Psnrs(9, new byte[432]),
         new SiteMessage.ReportTaken(4),
+        new SiteMessage.PartsWanted(1_800_000_000_000L),
         new SiteMessage.MoveTo("wss://a:1"),
         new SiteMessage.Pace(SiteMessage.Slowness.NO_SOURCE, 500, 400),
         new SiteMessage.Ready(7, List.of("sité", "s2")),

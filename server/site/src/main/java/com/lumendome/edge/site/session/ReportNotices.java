@@ -63,7 +63,6 @@ public final class ReportNotices {
       asked = true;
       if (session.hello.can(Ability.PARTS)) {
         session
-            .link
             .timeOfRecords()
             .ifPresent(now -> session.outbox.addNotice(new PartsWanted(now.toEpochMilli())));
       }

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.session;
 
+import java.time.Instant;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -331,6 +332,11 @@ public final class Session {
       turnedAtUs = nowUs;
       prompt();
     }
+  }
+
+  /** Empty unless the viewing is recorded. */
+  Optional<Instant> timeOfRecords() {
+    return link.timeOfRecords();
   }
 
   /** Takes what limits all of the site's viewers, for this one's record. */
