@@ -141,6 +141,15 @@ class CodecTest {
             new ViewerMessage.Want(PLAYHEAD, LINK),
             new ViewerMessage.Report(
                 -3, 2, 9_000, false, true, new Experience(1, 7, 2, 3, 4, 5, 6), Experience.NONE),
+            new ViewerMessage.Report(
+                1,
+                2,
+                9_000,
+                true,
+                false,
+                Experience.NONE,
+                Experience.NONE,
+                new ViewerMessage.Played(1L << 41, List.of(new PlayedParts.Span(5, 7_000)))),
             new ViewerMessage.Rest())) {
       assertThat(ViewerCodec.decode(ByteBuffer.wrap(ViewerCodec.encode(message))))
           .isEqualTo(message);

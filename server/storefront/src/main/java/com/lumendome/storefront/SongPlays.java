@@ -1,5 +1,6 @@
 package com.lumendome.storefront;
 
+import com.lumendome.edge.viewings.archive.FoundViewings;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.state.catalogue.ShowEntry;
@@ -67,10 +68,10 @@ final class SongPlays {
   }
 
   /** A viewing counts where it began, so that the reports of two spans add up. */
-  void add(ViewingReports.Page page, long sinceMs) {
-    missing.addAll(page.missing());
+  void add(FoundViewings found, long sinceMs) {
+    missing.addAll(found.failures());
     for (ViewingRecord viewing :
-        page.viewings().stream().filter(it -> it.started() >= sinceMs).toList()) {
+        found.records().stream().filter(it -> it.started() >= sinceMs).toList()) {
       uncounted += viewing.played().isEmpty() && viewing.playedMs() >= 2_000 ? 1 : 0;
       whole.add(viewing);
       songs.forEach(song -> song.add(viewing));

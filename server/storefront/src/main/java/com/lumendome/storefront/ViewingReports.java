@@ -1,5 +1,6 @@
 package com.lumendome.storefront;
 
+import com.lumendome.transport.http.ByteRoom;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -28,6 +29,9 @@ final class ViewingReports {
   /** Of all sites together, which take about 40 MB. */
   static final int PAGE_LINES = 20_000;
 
+  /** A usual line has 550 bytes, and one with all its parts and stalls 10,000. */
+  private static final int PAGE_BYTES = 16 << 20;
+
   /** {@code missing} says why records may be, and {@code next} names the next page. */
   record Page(
       List<ViewingRecord> viewings,
@@ -40,6 +44,7 @@ final class ViewingReports {
   }
 
   private final Turns turns = new Turns(2, "reports");
+  private final ByteRoom answers = new ByteRoom(3 * PAGE_BYTES, "pages of viewings are being sent");
   private final Inquiry inquiry;
 
   ViewingReports(Inquiry inquiry) {
@@ -59,8 +64,8 @@ final class ViewingReports {
               .filter(it -> it.show().id().equalsIgnoreCase(query.show()));
       ClusterFile cluster = inquiry.cluster();
       try (OperatorClient client = inquiry.clientFor(request, cluster, ViewingQuery.TIMEOUT)) {
-        Sites all = sites(cluster, client);
-        return Response.json(page(version.map(it -> only(it, all)).orElse(all), query));
+        Sites all = sites(request, cluster, client);
+        return answers.admit(Response.json(page(version.map(it -> only(it, all)).orElse(all), query)));
       }
     }
   }
@@ -76,35 +81,49 @@ final class ViewingReports {
       ClusterFile cluster = inquiry.cluster();
       try (OperatorClient client = inquiry.clientFor(request, cluster, ViewingQuery.TIMEOUT)) {
         ViewingQuery query = new ViewingQuery("", show.id(), span.sinceMs(), span.untilMs());
-        for (String next = Slice.ALL.toString(); next != null; ) {
-          Page page = page(only(version, sites(cluster, client)), query.among(Slice.parse(next)));
-          plays.add(page, span.sinceMs());
-          next = page.next;
-        }
+        count(only(version, sites(request, cluster, client)), query, plays);
       }
       return Response.json(plays.report());
     }
   }
 
-  /** Narrows the query's slice of viewers until their lines fit. */
+  /** Splits the query until the lines of each part fit. */
+  static void count(Sites sites, ViewingQuery query, SongPlays plays) {
+    sites
+        .ask(query)
+        .ifPresentOrElse(
+            found -> plays.add(found, query.sinceMs()),
+            () -> {
+              List<ViewingQuery> parts = query.split();
+              if (parts.isEmpty()) {
+                throw tooManyLines();
+              }
+              parts.forEach(part -> count(sites, part, plays));
+            });
+  }
+
+  /** Narrows the query's slice of viewers until their lines fit. A thin page widens the next. */
   static Page page(Sites sites, ViewingQuery query) {
     Slice slice = query.viewers();
     Optional<FoundViewings> found = sites.ask(query);
     while (found.isEmpty()) {
-      slice =
-          slice
-              .firstQuarter()
-              .filter(_ -> query.viewer().isEmpty())
-              .orElseThrow(
-                  () ->
-                      new BadInputException(
-                          "one viewer has over " + PAGE_LINES + " lines; name a shorter span"));
+      if (slice.quarters().isEmpty() || !query.viewer().isEmpty()) {
+        throw tooManyLines();
+      }
+      slice = slice.quarters().getFirst();
       found = sites.ask(query.among(slice));
     }
+    boolean thin = found.get().records().size() < PAGE_LINES / 4;
     return new Page(
         found.get().records(),
         found.get().failures(),
-        slice.next().map(Slice::toString).orElse(null));
+        slice.next(thin ? 2 : 1).map(Slice::toString).orElse(null));
+  }
+
+  private static BadInputException tooManyLines() {
+    return new BadInputException(
+        "one viewer has over %d lines or %d MiB; name a shorter span"
+            .formatted(PAGE_LINES, PAGE_BYTES >> 20));
   }
 
   /** Answers with the viewings of this version's tickets, in either codec. */
@@ -114,11 +133,11 @@ final class ViewingReports {
       for (String id : version.soldUnder()) {
         all = all.flatMap(some -> sites.ask(query.forShow(id)).map(it -> some.and(it.soldAs(id))));
       }
-      return all;
+      return all.filter(it -> it.records().size() <= PAGE_LINES);
     };
   }
 
-  private Sites sites(ClusterFile cluster, OperatorClient client) {
+  private Sites sites(Request asked, ClusterFile cluster, OperatorClient client) {
     List<Member> sites = cluster.sites().stream().map(SiteSpec::member).toList();
     List<String> removed = new ArrayList<>(inquiry.access().state().usedSites());
     sites.forEach(site -> removed.remove(site.id()));
@@ -126,6 +145,10 @@ final class ViewingReports {
         new FoundViewings(
             List.of(),
             removed.stream().map(id -> id + " has left the cluster with its records").toList());
-    return query -> FoundViewings.ask(client, sites, query, PAGE_LINES).map(it -> it.and(gone));
+    FoundViewings.Most most = new FoundViewings.Most(PAGE_LINES, PAGE_BYTES);
+    return query -> {
+      asked.requireCaller();
+      return FoundViewings.ask(client, sites, query, most).map(it -> it.and(gone));
+    };
   }
 }

@@ -51,6 +51,47 @@ class ViewingReportsTest {
   }
 
   @Test
+  void oneBusyViewerAddsFewPages() {
+    List<ViewingRecord> held =
+        IntStream.range(0, 1_000)
+            .mapToObj(n -> line(n < 70 ? "foyer" : "v" + n, 0, "[]", "NO"))
+            .toList();
+    int pages = 0;
+    for (String next = Slice.ALL.toString(); next != null && pages < 1_000; pages++) {
+      next = ViewingReports.page(sites(held, 70), ALL.among(Slice.parse(next))).next();
+    }
+
+    assertThat(pages).isLessThan(100);
+  }
+
+  @Test
+  void aViewerWhoseLinesFitNoPageHasEachPlayCountedOnce() {
+    List<ViewingRecord> held =
+        IntStream.range(0, 400)
+            .mapToObj(n -> line(n < 200 ? "probe" : "v" + n, n % 10, "[[0,60]]", "NO"))
+            .toList();
+    SongPlays plays =
+        new SongPlays(ShowEntry.unknown(Digest.ZERO.toString()), List.of(new Song("One", 0, 60)));
+    // Each line lasts for one ms.
+    ViewingReports.count(
+        query ->
+            sites(held.stream().filter(it -> it.started() >= query.sinceMs()).toList(), 70)
+                .ask(query),
+        ALL,
+        plays);
+
+    assertThat(plays.report().songs()).extracting(SongPlays.Count::plays).containsExactly(400L);
+  }
+
+  @Test
+  void aViewingAtTheEndOfASpanBelongsToTheNext() {
+    ViewingRecord onTheHour = line("ann", 5, "[[0,60]]", "NO");
+
+    assertThat(new ViewingQuery("", "", 0, 5).matches(onTheHour)).isFalse();
+    assertThat(new ViewingQuery("", "", 5, 6).matches(onTheHour)).isTrue();
+  }
+
+  @Test
   void aViewerWhoseLinesFitNoPageIsRefused() {
     List<ViewingRecord> held =
         IntStream.range(0, 3).mapToObj(n -> line("ann", n, "[]", "NO")).toList();
@@ -66,15 +107,14 @@ class ViewingReportsTest {
             ShowEntry.unknown(Digest.ZERO.toString()),
             List.of(new Song("Long", 0, 300), new Song("Short", 300, 320)));
     plays.add(
-        new ViewingReports.Page(
+        new FoundViewings(
             List.of(
                 line("ann", 5, "[[0,10],[280,310]]", "NO"),
                 line("bob", 5, "[[271,309]]", "SE"),
                 line("cy", 5, "[[0,320]]", "SE"),
                 line("early", 4, "[[0,320]]", "SE"),
                 line("old", 5, "[]", "SE")),
-            List.of(),
-            null),
+            List.of()),
         5);
 
     assertThat(plays.report().songs())

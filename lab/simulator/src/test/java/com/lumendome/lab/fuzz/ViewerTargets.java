@@ -3,6 +3,7 @@ package com.lumendome.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -97,6 +98,15 @@ final class ViewerTargets {
                     new ViewerMessage.Want(bid.playhead(), bid.link()),
                     new ViewerMessage.Report(
                         1, 1, 9, true, false, new Experience(1, 7, 2, 3, 4, 5, 6), Experience.NONE),
+                    new ViewerMessage.Report(
+                        1,
+                        2,
+                        9,
+                        false,
+                        false,
+                        Experience.NONE,
+                        Experience.NONE,
+                        new ViewerMessage.Played(1, List.of(new PlayedParts.Span(5, 7_000)))),
                     new ViewerMessage.Rest())
                 .map(ViewerCodec::encode)
                 .toList(),
@@ -145,6 +155,7 @@ final class ViewerTargets {
                 List.of("wss://a:1"), List.of(), List.of("wss://b:1"), List.of("wss://c:1")),
             new SiteMessage.Receipt(Digest.of(CHUNK), SiteMessage.Outcome.SAVED),
             new SiteMessage.ReportTaken(0),
+            new SiteMessage.PartsWanted(1),
             new SiteMessage.Psnrs(0, new byte[SiteMessage.Psnrs.ENTRIES]),
             new SiteMessage.Renewed("a.b.c"),
             SiteMessage.Pace.USUAL,

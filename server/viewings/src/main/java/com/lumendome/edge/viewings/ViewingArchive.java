@@ -2,6 +2,8 @@ package com.lumendome.edge.viewings;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.lumendome.edge.viewings.archive.AgreedClock;
 import com.lumendome.edge.viewings.archive.Ending;
 import com.lumendome.edge.viewings.archive.ViewingFiles;
@@ -77,6 +79,11 @@ public final class ViewingArchive {
   private volatile long erased;
   private boolean erasedIsSaved = true;
 
+  /** The files that have yet to be searched for the bans of the fingerprint {@link #erasing}. */
+  private Queue<Path> toErase = new ArrayDeque<>();
+
+  private long erasing;
+
   public ViewingArchive(Viewings viewings, Path folder, long maxBytes, Supplier<Erasures> deletes) {
     this.viewings = viewings;
     this.files = new ViewingFiles(folder, maxBytes);
@@ -98,7 +105,7 @@ public final class ViewingArchive {
       // What is deleted cannot come back, so one machine's clock is not enough for it.
       LocalDate firstDay = dayOf(clock.isAgreed() ? now.minus(keep) : Instant.EPOCH);
       files.trim(aged.and(firstDay::isAfter));
-      erase(deletes.get());
+      eraseSome();
     } finally {
       save();
     }
@@ -155,7 +162,7 @@ public final class ViewingArchive {
       inMemory = Stream.concat(unwritten.stream(), viewings.records().stream()).toList();
     }
     for (Path file : files.list()) {
-      answer(query, ViewingFiles.read(file, query), out);
+      answer(query, files.read(file, query), out);
     }
     answer(query, inMemory.stream(), out);
   }
@@ -229,11 +236,21 @@ public final class ViewingArchive {
     }
   }
 
-  private void erase(Erasures latest) throws IOException {
-    long bans = latest.fingerprint();
-    if (bans != erased) {
-      files.erase(record -> isDeleted(record, latest));
-      erased = bans;
+  /**
+   * Carries out deletes in about one file, so that no save waits for more. Call it between rounds,
+   * on their thread, for as long as {@link #isErasing}.
+   */
+  public void eraseSome() throws IOException {
+    Erasures latest = deletes.get();
+    if (toErase.isEmpty() && latest.fingerprint() != erased) {
+      erasing = latest.fingerprint();
+      toErase = files.toErase();
+    } else if (toErase.isEmpty()) {
+      erasing = erased;
+    }
+    files.eraseSome(toErase, record -> isDeleted(record, latest));
+    if (toErase.isEmpty() && erasing != erased) {
+      erased = erasing;
       erasedIsSaved = false;
     }
     if (!erasedIsSaved) {

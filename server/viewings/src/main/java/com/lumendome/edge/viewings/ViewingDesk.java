@@ -75,6 +75,9 @@ public final class ViewingDesk implements AutoCloseable {
   /** When it was last seen to follow the control log, or else when it started. */
   private volatile long informedUs = MachineLoop.nowUs();
 
+  /** Whether a step of erasing is queued. Only {@link #thread} uses it. */
+  private boolean erasesOn;
+
   /** For a node that has not started yet. Close it after the viewer port. */
   public ViewingDesk(Node node, NodeAccess access) {
     this.node = node;
@@ -149,6 +152,20 @@ public final class ViewingDesk implements AutoCloseable {
     Duration keep = storeClocks.keep(node.cluster().settings().keepTraces());
     archive.keepUp(wall, keep, retention.due(keep));
     retention.save();
+    eraseOn();
+  }
+
+  /** Each step queues behind the saves that have become due. A failure waits for the next round. */
+  private void eraseOn() {
+    if (archive.isErasing() && !erasesOn) {
+      erasesOn = true;
+      soon(
+          () -> {
+            erasesOn = false;
+            archive.eraseSome();
+            eraseOn();
+          });
+    }
   }
 
   private List<CompletableFuture<byte[]>> askSites(SiteRing ring, byte[] question) {
@@ -159,20 +176,23 @@ public final class ViewingDesk implements AutoCloseable {
 
   private void ended(Ending ending) {
     if (archive.noteEnd(ending)) {
-      try {
-        thread.execute(this::saveEndings);
-      } catch (RejectedExecutionException closing) {
-        // The last save takes every record.
-      }
+      soon(archive::saveEndings);
     }
   }
 
   /** A success says nothing of the rounds' other work, so only they call the folder sound again. */
-  private void saveEndings() {
+  private void soon(DiskWork work) {
     try {
-      archive.saveEndings();
-    } catch (IOException | UncheckedIOException e) {
-      node.parts().fails(PART, Causes.describe(e));
+      thread.execute(
+          () -> {
+            try {
+              work.run();
+            } catch (IOException | UncheckedIOException e) {
+              node.parts().fails(PART, Causes.describe(e));
+            }
+          });
+    } catch (RejectedExecutionException closing) {
+      // The last save takes every record, and the next start erases.
     }
   }
 

@@ -333,8 +333,8 @@ class ViewingsTest {
         (_, _) -> {
           throw new IOException("No space left on device");
         };
-    new ViewingFiles(folder.resolve("viewings"), 1 << 20, full)
-        .erase(record -> record.viewer().equals("ann"));
+    ViewingFiles files = new ViewingFiles(folder.resolve("viewings"), 1 << 20, full);
+    files.eraseSome(files.toErase(), record -> record.viewer().equals("ann"));
 
     assertThat(onDisk()).doesNotContain("ann");
     assertThat(recordsIn(archive)).extracting("viewer").containsExactly("bob");

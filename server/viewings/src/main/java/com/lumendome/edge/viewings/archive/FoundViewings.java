@@ -2,6 +2,8 @@ package com.lumendome.edge.viewings.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicLong;
 import com.lumendome.config.Member;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
@@ -39,6 +41,9 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
               .thenComparingLong(ViewingRecord::ts)
               .thenComparing(it -> !it.end().equals(Ending.WATCHING.word())));
 
+  /** How much of the sites' lines an answer may be made from. */
+  public record Most(int lines, long bytes) {}
+
   private record Identity(String viewer, String show, String sitting) {
     static Identity of(ViewingRecord line) {
       String sitting = line.sid() == null ? line.site() + " " + line.started() : line.sid();
@@ -54,26 +59,26 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
    * sites that lie wholly outside it, so it then asks for those too.
    */
   public static FoundViewings ask(OperatorClient client, List<Member> sites, ViewingQuery query) {
-    return ask(client, sites, query, Integer.MAX_VALUE).orElseThrow();
+    return ask(client, sites, query, new Most(Integer.MAX_VALUE, Long.MAX_VALUE)).orElseThrow();
   }
 
-  /** The same, or empty if the sites have more lines than this, which it then does not read. */
+  /** The same, or empty if the sites have more than this, which it then does not read. */
   public static Optional<FoundViewings> ask(
-      OperatorClient client, List<Member> sites, ViewingQuery query, int mostLines) {
-    Map<Line, ViewingRecord> found = new ConcurrentHashMap<>();
+      OperatorClient client, List<Member> sites, ViewingQuery query, Most most) {
+    Gathered found = new Gathered(client, most);
     Set<String> answered = ConcurrentHashMap.newKeySet();
     List<String> failures =
-        new ArrayList<>(
-            failures(sites, site -> answered.add(gather(client, site, query, found, mostLines))));
+        new ArrayList<>(failures(sites, site -> answered.add(found.add(site, query, _ -> true))));
     List<Member> left = sites.stream().filter(site -> answered.contains(site.id())).toList();
-    for (ViewingQuery margin : query.marginsFor(found.values())) {
-      failures.addAll(failures(left, site -> gather(client, site, margin, found, mostLines)));
+    Collection<ViewingRecord> lines = found.lines.values();
+    Set<String> viewers = lines.stream().map(ViewingRecord::viewer).collect(Collectors.toSet());
+    for (ViewingQuery margin : query.marginsFor(lines)) {
+      failures.addAll(failures(left, site -> found.add(site, margin, viewers::contains)));
     }
-    return found.size() > mostLines
+    return found.isTooMuch()
         ? Optional.empty()
         : Optional.of(
-            new FoundViewings(
-                join(found.values()).stream().filter(query::spans).toList(), failures));
+            new FoundViewings(join(lines).stream().filter(query::spans).toList(), failures));
   }
 
   /** With the answer for another show. */
@@ -125,25 +130,43 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
     return records.stream().map(record -> new String(Json.write(record), UTF_8));
   }
 
-  private static String gather(
-      OperatorClient client,
-      String site,
-      ViewingQuery query,
-      Map<Line, ViewingRecord> found,
-      int mostLines)
-      throws IOException {
-    if (found.size() > mostLines) {
+  /** The lines that the sites have sent so far. Each site has a thread. */
+  private static final class Gathered {
+    final Map<Line, ViewingRecord> lines = new ConcurrentHashMap<>();
+
+    private final AtomicLong bytes = new AtomicLong();
+    private final OperatorClient client;
+    private final Most most;
+
+    Gathered(OperatorClient client, Most most) {
+      this.client = client;
+      this.most = most;
+    }
+
+    boolean isTooMuch() {
+      return lines.size() > most.lines || bytes.get() > most.bytes;
+    }
+
+    /** Returns the site. */
+    String add(String site, ViewingQuery query, Predicate<String> viewers) throws IOException {
+      if (isTooMuch()) {
+        return site;
+      }
+      InputStream answer = client.open(site, "GET", query.target(), new byte[0]);
+      try (BufferedReader text = new BufferedReader(new InputStreamReader(answer, UTF_8))) {
+        for (String line; !isTooMuch() && (line = text.readLine()) != null; ) {
+          byte[] json = line.getBytes(UTF_8);
+          ViewingRecord record = Json.read(json, ViewingRecord.class);
+          if (viewers.test(record.viewer())) {
+            Line name = new Line(Identity.of(record), site, record.came());
+            bytes.addAndGet(lines.containsKey(name) ? 0 : json.length);
+            lines.merge(name, record, LATER);
+          }
+        }
+      } catch (IOException | BadInputException e) {
+        throw new IOException(site + " broke off its answer: " + e.getMessage(), e);
+      }
       return site;
     }
-    InputStream answer = client.open(site, "GET", query.target(), new byte[0]);
-    try (BufferedReader lines = new BufferedReader(new InputStreamReader(answer, UTF_8))) {
-      for (String line; found.size() <= mostLines && (line = lines.readLine()) != null; ) {
-        ViewingRecord record = Json.read(line.getBytes(UTF_8), ViewingRecord.class);
-        found.merge(new Line(Identity.of(record), site, record.came()), record, LATER);
-      }
-    } catch (IOException | BadInputException e) {
-      throw new IOException(site + " broke off its answer: " + e.getMessage(), e);
-    }
-    return site;
   }
 }

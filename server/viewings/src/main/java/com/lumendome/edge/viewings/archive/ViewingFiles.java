@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+import com.lumendome.edge.viewings.archive.ViewingQuery.Slice;
 import com.lumendome.host.Json;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
@@ -47,6 +50,7 @@ public final class ViewingFiles {
   private final Path openFile;
   private final Rewriter rewriter;
   private final long maxBytes;
+  private final ViewerIndex index = new ViewerIndex();
 
   /**
    * Null at the start and after a write that could not be taken back, so that no line follows a
@@ -130,7 +134,9 @@ public final class ViewingFiles {
   /** Deletes the days that are due, and the oldest files that do not fit. */
   public void trim(Predicate<LocalDate> due) throws IOException {
     long bytes = 0;
-    for (Path file : list().reversed()) {
+    List<Path> files = list();
+    index.forgetAllBut(files);
+    for (Path file : files.reversed()) {
       bytes += Files.size(file);
       if (bytes > maxBytes || due.test(LocalDate.parse(dayOf(file), DAY))) {
         Files.delete(file);
@@ -138,34 +144,45 @@ public final class ViewingFiles {
     }
   }
 
-  /** Also removes torn lines, for their names. It needs no room on the disk. */
-  public void erase(Predicate<ViewingRecord> unwanted) throws IOException {
-    for (Path file : entries(NAME + "|" + OPEN)) {
-      byte[] bytes = Files.readAllBytes(file);
-      ByteArrayOutputStream kept = new ByteArrayOutputStream();
-      for (int from = 0, to = 0; from < bytes.length; from = ++to) {
-        while (to < bytes.length && bytes[to] != '\n') {
-          to++;
-        }
-        if (parse(new String(bytes, from, to - from, UTF_8)).allMatch(unwanted)) {
-          Arrays.fill(bytes, from, to, (byte) ' ');
-        } else {
-          kept.write(bytes, from, to - from);
-          kept.write('\n');
-        }
+  /** All that may hold a record, for {@link #eraseSome}. */
+  public Queue<Path> toErase() throws IOException {
+    return new ArrayDeque<>(entries(NAME + "|" + OPEN));
+  }
+
+  /** Takes about one full file's worth from the queue. It needs no room on the disk. */
+  public void eraseSome(Queue<Path> left, Predicate<ViewingRecord> unwanted) throws IOException {
+    for (long bytes = 0; bytes < FILE_BYTES && !left.isEmpty(); left.remove()) {
+      bytes += Files.exists(left.element()) ? erase(left.element(), unwanted) : 0;
+    }
+  }
+
+  /** Also removes torn lines, for their names. Returns how many bytes it has read. */
+  private int erase(Path file, Predicate<ViewingRecord> unwanted) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    ByteArrayOutputStream kept = new ByteArrayOutputStream();
+    for (int from = 0, to = 0; from < bytes.length; from = ++to) {
+      while (to < bytes.length && bytes[to] != '\n') {
+        to++;
       }
-      if (!Arrays.equals(kept.toByteArray(), bytes)) {
-        try {
-          rewriter.rewrite(file, kept.toByteArray());
-        } catch (IOException noRoom) {
-          // Blank lines take the place of the unwanted. Every other byte stays as it is.
-          if (Files.size(file) != bytes.length) {
-            throw noRoom;
-          }
-          AtomicFiles.sync(Files.write(file, bytes, WRITE));
-        }
+      if (parse(new String(bytes, from, to - from, UTF_8)).allMatch(unwanted)) {
+        Arrays.fill(bytes, from, to, (byte) ' ');
+      } else {
+        kept.write(bytes, from, to - from);
+        kept.write('\n');
       }
     }
+    if (!Arrays.equals(kept.toByteArray(), bytes)) {
+      try {
+        rewriter.rewrite(file, kept.toByteArray());
+      } catch (IOException noRoom) {
+        // Blank lines take the place of the unwanted. Every other byte stays as it is.
+        if (Files.size(file) != bytes.length) {
+          throw noRoom;
+        }
+        AtomicFiles.sync(Files.write(file, bytes, WRITE));
+      }
+    }
+    return bytes.length;
   }
 
   /** The oldest first. */
@@ -174,14 +191,17 @@ public final class ViewingFiles {
   }
 
   /** The records in a file that may match, unless its day is well before {@code since}. */
-  public static Stream<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
+  public Stream<ViewingRecord> read(Path file, ViewingQuery query) throws IOException {
     try {
       // In earlier versions a file could take a record in the first moment of the next day.
       LocalDate dayBefore = LocalDate.EPOCH.plusDays(query.sinceMs() / DAY_MS - 1);
       if (dayOf(file).compareTo(dayBefore.toString()) < 0) {
         return Stream.empty();
       }
-      return linesOf(file).filter(query.mayMatch()).flatMap(ViewingFiles::parse);
+      Slice wanted = query.viewer().isEmpty() ? query.viewers() : Slice.of(query.viewer());
+      Stream<String> lines =
+          wanted.equals(Slice.ALL) ? linesOf(file) : index.lines(file, wanted).stream();
+      return lines.filter(query.mayMatch()).flatMap(ViewingFiles::parse);
     } catch (NoSuchFileException trimmed) {
       return Stream.empty();
     }
@@ -210,7 +230,7 @@ public final class ViewingFiles {
   }
 
   /** Nothing, for a line that is torn or is still being written. */
-  private static Stream<ViewingRecord> parse(String line) {
+  static Stream<ViewingRecord> parse(String line) {
     try {
       return Stream.of(Json.read(line.getBytes(UTF_8), ViewingRecord.class));
     } catch (BadInputException torn) {

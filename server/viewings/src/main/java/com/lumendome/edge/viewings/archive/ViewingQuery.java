@@ -14,8 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +33,9 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
   /** A site brings the line of a viewing that is under way up to date more often than this. */
   private static final long UNHEARD_MS = 15_000;
 
-  private static final Pattern PLAIN_VIEWER = Pattern.compile("\"viewer\":\"([^\"\\\\]*+)\"");
+  /** In the year 2109. */
+  private static final long FAR_MS = 1L << 42;
+
   private static final String UNTITLED = "\"title\":\"\"";
 
   /** Some of all viewers, by the hash of their names. All lines of a viewing are in one slice. */
@@ -53,23 +54,38 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
       return new Slice(Long.parseLong(ends[0]), Long.parseLong(ends[1]));
     }
 
-    /** Empty if it cannot be split. */
-    public Optional<Slice> firstQuarter() {
-      return until - from < 4
-          ? Optional.empty()
-          : Optional.of(new Slice(from, from + (until - from) / 4));
+    /** The narrowest that has this viewer. */
+    static Slice of(String viewer) {
+      long hash = Integer.toUnsignedLong(hash(viewer));
+      return new Slice(hash, hash + 1);
     }
 
-    /** As wide as this one. */
-    public Optional<Slice> next() {
+    /** In order. Empty if it cannot be split. */
+    public List<Slice> quarters() {
+      long count = Math.min(4, until - from);
+      return LongStream.range(0, count == 1 ? 0 : count)
+          .mapToObj(
+              n -> new Slice(from + (until - from) * n / count, from + (until - from) * (n + 1) / count))
+          .toList();
+    }
+
+    /** So many times as wide as this one. */
+    public Optional<Slice> next(int times) {
       return until == ALL.until
           ? Optional.empty()
-          : Optional.of(new Slice(until, Math.min(ALL.until, 2 * until - from)));
+          : Optional.of(new Slice(until, Math.min(ALL.until, until + times * (until - from))));
     }
 
     boolean has(String viewer) {
-      long hash = equals(ALL) ? 0 : Digest.of(viewer.getBytes(UTF_8)).word0() >>> 32;
-      return hash >= from && hash < until;
+      return equals(ALL) || hasHash(hash(viewer));
+    }
+
+    boolean hasHash(int hash) {
+      return Integer.toUnsignedLong(hash) >= from && Integer.toUnsignedLong(hash) < until;
+    }
+
+    static int hash(String viewer) {
+      return (int) (Digest.of(viewer.getBytes(UTF_8)).word0() >>> 32);
     }
 
     @Override
@@ -84,6 +100,22 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
 
   public ViewingQuery among(Slice some) {
     return new ViewingQuery(viewer, show, sinceMs, untilMs, some);
+  }
+
+  /**
+   * Smaller queries, of which exactly one has each viewing's start: by viewers, and for one viewer
+   * by time. Empty if there are none.
+   */
+  public List<ViewingQuery> split() {
+    if (!viewers.quarters().isEmpty()) {
+      return viewers.quarters().stream().map(this::among).toList();
+    }
+    long middleMs = (Math.max(sinceMs, 0) + Math.min(untilMs, FAR_MS)) / 2;
+    return middleMs <= sinceMs || middleMs >= untilMs
+        ? List.of()
+        : List.of(
+            new ViewingQuery(viewer, show, sinceMs, middleMs, viewers),
+            new ViewingQuery(viewer, show, middleMs, untilMs, viewers));
   }
 
   public static ViewingQuery of(Request request) {
@@ -158,14 +190,6 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
     String named = viewer.isEmpty() ? show : viewer;
     String quoted = named.isEmpty() ? "" : new String(Json.write(named), UTF_8);
     String asId = quoted.toLowerCase(Locale.ROOT);
-    return line ->
-        (line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED))
-            && mayBeInSlice(line);
-  }
-
-  /** Each page reads all lines again. A name with an escape is left for the parser. */
-  private boolean mayBeInSlice(String line) {
-    Matcher name = PLAIN_VIEWER.matcher(line);
-    return viewers.equals(Slice.ALL) || !name.find() || viewers.has(name.group(1));
+    return line -> line.contains(quoted) || line.contains(asId) || line.contains(UNTITLED);
   }
 }
