@@ -80,20 +80,7 @@ record SteerableSession(Session session) implements Steerable {
 
   @Override
   public double level(long nowUs) {
-    Bid bid = session.bid();
-    if (bid == null
-        || session.stream() == null
-        || bid.windows().isEmpty()
-        || bid.playhead().waitMs() != 0
-        || session.clock.silentUs(nowUs) >= HEARD_US) {
-      return Double.NaN;
-    }
-    Window view = bid.windows().getFirst();
-    double sum = 0;
-    for (int tile = 0; tile < Grid.TILES; tile++) {
-      sum += view.share(tile) * session.stream().level(view.startMs() / Grid.SEGMENT_MS, tile);
-    }
-    return sum / view.totalShare();
+    return session.clock.silentUs(nowUs) >= HEARD_US ? Double.NaN : session.levelInView();
   }
 
   @Override

@@ -2,6 +2,8 @@ package com.lumendome.edge.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
 import com.lumendome.protocol.Ability;
@@ -65,6 +67,23 @@ class ReportNoticesTest {
     rig.new Viewer("ann", 2, Need.DISPLACED);
 
     assertThat(viewer.got(ReportTaken.class)).extracting(ReportTaken::number).containsExactly(0, 7);
+  }
+
+  @Test
+  void aFullLinkBlursOnlyAViewThatIsBelowTheTopLevel() {
+    Set<PictureLimit> whileSharp = new HashSet<>();
+    Set<PictureLimit> whileBlurred = new HashSet<>();
+    for (int rate = 2_000; rate < 10_000_000; rate = rate * 3 / 2) {
+      SiteRig site = new SiteRig(new Auction());
+      Viewer viewer = site.join(1).getFirst();
+      viewer.bytesPerSecond = rate;
+      site.run(8_000);
+      viewer.bid(false);
+      (viewer.session.levelInView() > 4.9 ? whileSharp : whileBlurred).add(viewer.limit);
+    }
+
+    assertThat(whileSharp).containsExactly(PictureLimit.NONE);
+    assertThat(whileBlurred).contains(PictureLimit.LINK);
   }
 
   private static Report report(int number) {

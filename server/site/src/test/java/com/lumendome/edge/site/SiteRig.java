@@ -1,5 +1,6 @@
 package com.lumendome.edge.site;
 
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.SiteLog.Granted;
 import com.lumendome.edge.site.link.PeerShare;
@@ -129,6 +130,7 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     int bytesPerSecond = 10_000_000;
     int epoch;
     int visits;
+    PictureLimit limit = PictureLimit.NONE;
     long startUs = nowUs + startsInUs;
     private final int held;
     private int bids;
@@ -189,6 +191,11 @@ public final class SiteRig implements TileSource, TileSource.Show, SiteLog {
     @Override
     public void send(List<SiteMessage> burst) {
       unread.write(burst, this::receive);
+    }
+
+    @Override
+    public void limitedBy(PictureLimit latest) {
+      limit = latest;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package com.lumendome.traces.disk;
 
+import java.util.LinkedHashMap;
+import java.util.HashMap;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -24,8 +26,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a few of the viewers who watched a window, at a cost that depends neither on the length of
- * the show nor on how many watched it.
+ * Finds a few of the viewers who watched each second of a window, at a cost that is bounded however
+ * long the show is and however many watched it.
  */
 public final class WindowIndex {
   private static final int SEGMENT_MS = (int) (Grid.SEGMENT_US / 1000);
@@ -49,6 +51,20 @@ public final class WindowIndex {
 
   private static final int ROWS_A_SEEK = 16;
 
+  /** Of one viewer in one window, as after reloads or with a ticket for each song. */
+  private static final int VIEWINGS_A_VIEWER = 16;
+
+  /** So many give nearly all of a map's gain. A second that has fewer is searched for. */
+  private static final int ENOUGH_VIEWERS = 15;
+
+  /** That search looks at so many of the window's viewers at most, since uploads wait for it. */
+  private static final int FARTHEST = 3_072;
+
+  private static final int ALL_SECONDS = (1 << MapWindow.SEGMENTS) - 1;
+
+  /** A viewing's chunks in and near a window, and a bit for each of its seconds that they span. */
+  private record Around(List<byte[]> chunkKeys, int seconds) {}
+
   private final Storage storage;
   private final HeldEntries held;
   private final String viewerPrefix;
@@ -61,8 +77,64 @@ public final class WindowIndex {
     this.viewerPrefix = viewerPrefix;
   }
 
-  /** The chunks of one viewing for each of up to {@code viewers} viewers, with their context. */
+  /**
+   * The chunks of the first {@code viewers} viewers, with their context, and of further ones for
+   * the seconds that few of those have watched.
+   */
   public List<Entry> sample(MapWindow window, int viewers, int maxBytes) {
+    int enough = Math.min(viewers, ENOUGH_VIEWERS);
+    int[] watchers = new int[MapWindow.SEGMENTS];
+    List<Entry> sample = new ArrayList<>();
+    Set<String> seen = new HashSet<>();
+    int bytes = 0;
+    for (int reach = viewers; reach > 0 && reach <= FARTHEST; reach *= 4) {
+      Map<String, List<byte[]>> found = viewingsByViewer(window, reach);
+      for (Map.Entry<String, List<byte[]>> viewer : found.entrySet()) {
+        boolean first = seen.size() < viewers;
+        int wanted = first ? ALL_SECONDS : secondsBelow(watchers, enough);
+        if (wanted == 0) {
+          return sample;
+        }
+        if (!seen.add(viewer.getKey())) {
+          continue;
+        }
+        int watched = 0;
+        List<Entry.Chunk> chunks = new ArrayList<>();
+        for (byte[] viewing : viewer.getValue()) {
+          Around around = around(window, viewing);
+          if ((first && chunks.isEmpty()) || (around.seconds & wanted & ~watched) != 0) {
+            List<Entry.Chunk> own = read(around);
+            watched |= own.isEmpty() ? 0 : around.seconds;
+            chunks.addAll(own);
+          }
+        }
+        bytes += chunks.stream().mapToInt(chunk -> chunk.encode().length).sum();
+        if (bytes > maxBytes) {
+          return sample;
+        }
+        sample.addAll(chunks);
+        for (int second = 0; second < watchers.length; second++) {
+          watchers[second] += watched >> second & 1;
+        }
+      }
+      if (found.size() < reach || secondsBelow(watchers, enough) == 0) {
+        break;
+      }
+    }
+    return sample;
+  }
+
+  /** A bit for each. */
+  private static int secondsBelow(int[] watchers, int enough) {
+    int seconds = 0;
+    for (int second = 0; second < watchers.length; second++) {
+      seconds |= watchers[second] < enough ? 1 << second : 0;
+    }
+    return seconds;
+  }
+
+  /** Of the first viewers who have touched the window, in their order. */
+  private Map<String, List<byte[]>> viewingsByViewer(MapWindow window, int viewers) {
     Digest show = window.show();
     int number = window.number();
     TreeSet<byte[]> viewings = new TreeSet<>(Arrays::compareUnsigned);
@@ -79,20 +151,14 @@ public final class WindowIndex {
               viewers,
               bits -> (windowsIn(bits) & bit(number)) != 0));
     }
-    List<Entry> sample = new ArrayList<>();
-    Set<String> taken = new HashSet<>();
-    int bytes = 0;
+    Map<String, List<byte[]>> byViewer = new LinkedHashMap<>();
     for (byte[] viewing : viewings) {
-      if (taken.size() < viewers && taken.add(Layout.unshuffled(viewing))) {
-        List<Entry.Chunk> chunks = chunksAround(window, viewing);
-        bytes += chunks.stream().mapToInt(chunk -> chunk.encode().length).sum();
-        if (bytes > maxBytes) {
-          break;
-        }
-        sample.addAll(chunks);
+      String viewer = Layout.unshuffled(viewing);
+      if (byViewer.size() < viewers || byViewer.containsKey(viewer)) {
+        byViewer.computeIfAbsent(viewer, _ -> new ArrayList<>()).add(viewing);
       }
     }
-    return sample;
+    return byViewer;
   }
 
   void add(
@@ -221,13 +287,13 @@ public final class WindowIndex {
     return stretchValue == null ? 0 : ByteBuffer.wrap(stretchValue).getInt();
   }
 
-  /**
-   * Of the first viewers with a row that suits, each {@link Layout#shuffled} and with a viewing.
-   */
+  /** The viewings that suit of the first viewers who have any, after {@link Layout#shuffled}. */
   private List<byte[]> firstViewings(byte[] prefix, int viewers, Predicate<byte[]> suits) {
     List<byte[]> found = new ArrayList<>();
+    Map<String, Integer> counts = new HashMap<>();
     byte[] from = prefix;
-    for (int seeks = 0; found.size() < viewers && seeks < SEEKS_A_VIEWER * viewers; seeks++) {
+    // Only a seek that finds no further viewing of a known viewer counts.
+    for (int seeks = 0; seeks < SEEKS_A_VIEWER * viewers; ) {
       List<Map.Entry<byte[], byte[]>> rows = new ArrayList<>();
       storage.scan(
           prefix,
@@ -241,15 +307,24 @@ public final class WindowIndex {
       byte[] rest = Arrays.copyOfRange(key, prefix.length, key.length);
       String viewer = Layout.unshuffled(rest);
       byte[] shuffled = Layout.shuffled(viewer);
-      from = Layout.afterAll(Layout.join(prefix, shuffled));
+      byte[] viewing = Arrays.copyOf(rest, shuffled.length + Layout.VIEWING_BYTES);
+      int count = 0;
       if (viewer.startsWith(viewerPrefix) && suits.test(rows.getLast().getValue())) {
-        found.add(Arrays.copyOf(rest, shuffled.length + Layout.VIEWING_BYTES));
+        count = counts.merge(viewer, 1, Integer::sum);
+        if (counts.size() > viewers) {
+          break;
+        }
+        found.add(viewing);
       }
+      seeks += count > 1 ? 0 : 1;
+      boolean hasMore = count > 0 && count < VIEWINGS_A_VIEWER;
+      from = Layout.afterAll(Layout.join(prefix, hasMore ? viewing : shuffled));
     }
     return found;
   }
 
-  private List<Entry.Chunk> chunksAround(MapWindow window, byte[] shuffledViewing) {
+  /** Reads only the index. */
+  private Around around(MapWindow window, byte[] shuffledViewing) {
     byte[] viewing =
         Layout.join(
             Layout.chunksOf(window.show()),
@@ -272,6 +347,7 @@ public final class WindowIndex {
       }
     }
     Map<byte[], Integer> generationsById = new TreeMap<>(Arrays::compareUnsigned);
+    int[] seconds = {0};
     generationsByPrefix.forEach(
         (prefix, generation) -> {
           int[] seen = {0};
@@ -282,13 +358,30 @@ public final class WindowIndex {
                 ByteBuffer span = ByteBuffer.wrap(value);
                 if (span.getInt() < untilMs && span.getInt() >= fromMs) {
                   generationsById.put(Slot.chunkIdIn(key), generation);
+                  seconds[0] |= secondsOf(window, span.getInt(0), span.getInt(4));
                 }
                 return ++seen[0] < MAX_CHUNKS_IN_WINDOW;
               });
         });
+    List<byte[]> keys = new ArrayList<>();
+    generationsById.forEach(
+        (id, generation) -> keys.add(Layout.inGeneration(Layout.join(viewing, id), generation)));
+    return new Around(keys, seconds[0]);
+  }
+
+  /** A bit for each of the window's seconds whose middle lies in this span. */
+  private static int secondsOf(MapWindow window, int firstMs, int lastMs) {
+    int seconds = 0;
+    for (int second = 0; second < MapWindow.SEGMENTS; second++) {
+      long middleMs = (long) (window.firstSegment() + second) * SEGMENT_MS + SEGMENT_MS / 2;
+      seconds |= middleMs >= firstMs && middleMs <= lastMs ? 1 << second : 0;
+    }
+    return seconds;
+  }
+
+  private List<Entry.Chunk> read(Around around) {
     List<Entry.Chunk> chunks = new ArrayList<>();
-    for (Map.Entry<byte[], Integer> id : generationsById.entrySet()) {
-      byte[] key = Layout.inGeneration(Layout.join(viewing, id.getKey()), id.getValue());
+    for (byte[] key : around.chunkKeys) {
       byte[] value = Objects.requireNonNull(held.get(key), "a chunk and its index go together");
       // The note of an old stream may have arrived after its chunks.
       if (feedsMaps(Layout.viewer(key), Position.read(value))) {

@@ -157,7 +157,7 @@ final class TraceRoutes {
     node.loop()
         .execute(
             nowUs ->
-                store.receive(caller, TraceCodec.encode(new MapQuery(window, 0, nowUs)), nowUs));
+                store.receive(caller, TraceCodec.encode(new MapQuery(window, MapQuery.FRESH, nowUs)), nowUs));
     List<byte[]> built = maps.completeOnTimeout(List.of(), FOLLOW_US, TimeUnit.MICROSECONDS).get();
     if (built.isEmpty()) {
       throw new HttpError(503, problem.get().orElse("it is too busy to build these crowd maps"));

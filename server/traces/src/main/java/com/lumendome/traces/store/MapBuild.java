@@ -40,15 +40,19 @@ record MapBuild(WindowMaps window, List<String> viewers) {
     List<String> viewers =
         chunks.keySet().stream()
             .sorted(Comparator.comparingLong(StoreGroups::hash))
-            .limit(VIEWERS)
             .toList();
     List<Trace> traces =
         viewers.stream().map(v -> Trace.ofChunks(chunks.getOrDefault(v, List.of()))).toList();
     List<byte[]> maps = new ArrayList<>();
     boolean settled = true;
     for (int segment = window.firstSegment(); maps.size() < MapWindow.SEGMENTS; segment++) {
-      maps.add(CrowdMap.build(segment, traces).orElseGet(() -> new byte[0]));
       long startUs = segment * Grid.SEGMENT_US;
+      List<Trace> watching =
+          traces.stream()
+              .filter(trace -> trace.covers(startUs + Grid.SEGMENT_US / 2))
+              .limit(VIEWERS)
+              .toList();
+      maps.add(CrowdMap.build(segment, watching).orElseGet(() -> new byte[0]));
       settled &= traces.stream().filter(trace -> trace.covers(startUs)).count() >= SETTLED_VIEWERS;
     }
     long version = Digest.of(maps.stream().map(Digest::of).toList()).word0();

@@ -109,7 +109,7 @@ final class MapServer {
   void receive(String site, MapQuery query, long nowUs) {
     MapWindow window = query.window();
     WindowMaps kept = ledger.keptMaps().of(window);
-    if (kept != null) {
+    if (kept != null && (kept.settled() || query.version() != MapQuery.FRESH)) {
       answer(site, query, kept);
       Freshness freshness = leastRecentFirst.get(window);
       if (kept.settled() || (freshness != null && !freshness.due(nowUs))) {
@@ -125,6 +125,8 @@ final class MapServer {
       job.hasMaps = kept != null;
     } else if (kept == null) {
       dropped++;
+    } else if (query.version() == MapQuery.FRESH) {
+      answer(site, query, kept);
     }
   }
 
@@ -249,9 +251,12 @@ final class MapServer {
     if (leastRecentFirst.size() > MAX_WINDOWS) {
       leastRecentFirst.pollFirstEntry();
     }
-    if (changed) {
-      job.queryBySite.forEach((site, query) -> answer(site, query, built));
-    }
+    job.queryBySite.forEach(
+        (site, query) -> {
+          if (changed || query.version() == MapQuery.FRESH) {
+            answer(site, query, built);
+          }
+        });
     if (changed && hasRoom) {
       ledger.keepMaps(window, built, build.viewers());
     }

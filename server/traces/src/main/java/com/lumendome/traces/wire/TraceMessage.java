@@ -93,7 +93,10 @@ public sealed interface TraceMessage {
    *
    * @param askedUs the site's clock
    */
-  record MapQuery(MapWindow window, long version, long askedUs) implements TraceMessage {}
+  record MapQuery(MapWindow window, long version, long askedUs) implements TraceMessage {
+    /** In place of a version: the asker asks only once, so it waits for maps that may change. */
+    public static final long FRESH = -1;
+  }
 
   /**
    * Store to site.

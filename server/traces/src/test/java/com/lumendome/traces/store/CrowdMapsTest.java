@@ -3,6 +3,7 @@ package com.lumendome.traces.store;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.traces.wire.TraceMessage.MapReply;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Trace;
@@ -51,6 +52,26 @@ class CrowdMapsTest {
       group.result(new Entry.Chunk(SHOW, "ann", new TraceChunk(viewing, 0, samples).encode()));
     }
     assertThat(mapAfter(2, 2)).isNull();
+  }
+
+  @Test
+  void eachOfAViewersViewingsInAWindowCounts() {
+    for (int viewer = 0; viewer < 5; viewer++) {
+      for (int song = 0; song < 3; song++) {
+        var samples = TraceChunk.decode(Chunks.of(SHOW, "", song, 90).bytes()).samples();
+        group.result(new Entry.Chunk(SHOW, "v" + viewer, new TraceChunk(song, 0, samples).encode()));
+      }
+    }
+    for (int song = 0; song < 3; song++) {
+      assertThat(mapAfter(2, 5 * song + 2)).isEqualTo(expected(5, song, 90, 5 * song + 2));
+    }
+  }
+
+  @Test
+  void thoseWhoPlayOnlyTheStartOfAWindowDoNotCrowdOutTheRest() {
+    watch("preview", 1_000, 0, -90);
+    watch("buyer", 5, 2, 90);
+    assertThat(mapAfter(2, 12)).isEqualTo(expected(5, 2, 90, 12));
   }
 
   @Test
@@ -225,6 +246,27 @@ class CrowdMapsTest {
     answered.clear();
     maps.tick(true, 0);
     assertThat(answered).contains("s2");
+  }
+
+  @Test
+  void aRequestThatAsksOnlyOnceGetsTheLatestViewers() {
+    List<MapReply> replies = new ArrayList<>();
+    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+    MapServer maps =
+        new MapServer(
+            ledger, (_, bytes) -> replies.add((MapReply) TraceCodec.decode(bytes)), Runnable::run);
+    for (int viewer = 1; viewer <= 5; viewer++) {
+      ledger.copy(new Position(7, viewer), Chunks.of(SHOW, "v" + viewer, 0, 90));
+      ledger.sync();
+      replies.clear();
+      maps.receive("request", new MapQuery(new MapWindow(SHOW, 0), MapQuery.FRESH, 0), 0);
+      maps.tick(true, 0);
+    }
+
+    assertThat(replies)
+        .filteredOn(reply -> !reply.maps().isEmpty())
+        .map(reply -> reply.maps().get(2))
+        .containsExactly(expected(5, 0, 90, 2));
   }
 
   @Test

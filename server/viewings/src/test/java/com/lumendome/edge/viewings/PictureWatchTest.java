@@ -95,6 +95,23 @@ class PictureWatchTest {
     assertThat(record().played()).hasSize(PlayedParts.MOST).startsWith(new Part(0, 30));
   }
 
+  @Test
+  void aLongPartGrowsFromShortStaysThoughTheRecordIsFull() {
+    for (int n = 0; n < PlayedParts.MOST; n++) {
+      seek(10 * n);
+      play(5, 1, 5);
+    }
+    seek(5_000);
+    for (int stay = 0; stay < 20; stay++) {
+      play(2, 1, 5);
+      tap.received(new Report(42, ++reports, 0, false, false, Experience.NONE, Experience.NONE));
+      tap = connect();
+    }
+    play(2, 1, 5);
+
+    assertThat(record().played()).endsWith(new Part(5_000, 5_042));
+  }
+
   private Viewings open(String id) {
     return new Viewings(
         id,

@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.lumendome.edge.site.link.Sale;
+import java.util.Optional;
+import com.lumendome.media.range.ShowRange;
+import com.lumendome.protocol.PlayedParts;
+import com.lumendome.edge.viewings.archive.FoundViewings;
+import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.edge.viewings.archive.AgreedClock;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
 import com.lumendome.edge.viewings.archive.Retention;
@@ -296,6 +302,127 @@ class ViewingsTest {
         .containsExactly(tuple(56_000, "disconnected"));
     restarted().keepUp(agreed(now()), Retention.MAX_AGE, _ -> true);
     assertThat(recordsIn(restarted())).as("after a second crash").hasSize(1);
+  }
+
+  @Test
+  void noRoundWaitsForADeleteToReachAllFiles() throws IOException {
+    ViewingArchive archive = archive(1 << 30);
+    watch(archive, "ann");
+    Path first = folder.resolve("viewings/2020-03-01-000001.jsonl");
+    String full = Files.readString(first).repeat(10_000);
+    for (int number = 2; number <= 4; number++) {
+      Files.writeString(first.resolveSibling("2020-03-01-00000" + number + ".jsonl"), full);
+    }
+    delete(Ban.of("ann", Digest.ZERO));
+
+    watch(archive, "bob");
+    assertThat(archive.isErasing()).isTrue();
+    assertThat(Files.readString(first)).contains("bob");
+    delete(Ban.of("bob", Digest.ZERO));
+    while (archive.isErasing()) {
+      archive.eraseSome();
+    }
+    assertThat(onDisk()).doesNotContain("ann", "bob");
+  }
+
+  @Test
+  void whatBidsShowOutlastsACrashAndIsListedAsUnderWayHoweverRareReportsAre() throws IOException {
+    ViewingArchive archive = archive(1 << 20);
+    ViewingTap tap = reporter("ann");
+    tap.received(report(1, false, experience(0, 0, 0), Experience.NONE));
+    for (int second = 1; second <= 29; second++) {
+      nowUs += 1_000_000;
+      tap.received(bid(new Playhead(0, second * 1_000, 0, 40)));
+      archive.keepUp(agreed(now()), Retention.MAX_AGE, _ -> true);
+      assertThat(site.records())
+          .allMatch(new ViewingQuery("", "", now().toEpochMilli(), Long.MAX_VALUE)::matches);
+    }
+
+    assertThat(recordsIn(restarted()).getFirst().played()).containsExactly(new Part(0, 25));
+  }
+
+  @Test
+  void aShortStayWithNoReportKeepsItsPart() {
+    ViewingTap tap = reporter("ann");
+    nowUs += 3_000_000;
+    tap.received(bid(new Playhead(0, 3_000, 0, 12)));
+    tap.received(new ViewerMessage.Rest());
+
+    assertThat(site.takeAll()).flatMap(ViewingRecord::played).containsExactly(new Part(0, 3));
+  }
+
+  @Test
+  void aPieceThatItsFrozenSiteEndsLateDoesNotFollowTheViewing() {
+    ViewingTap frozen = connect(site, 42, 0);
+    nowUs += 18_000_000;
+    frozen.received(bid(new Playhead(0, 18_000, 0, 30)));
+    Viewings next = new Viewings("s2", _ -> "", this::now, () -> nowUs, new SimpleMeterRegistry());
+    nowUs += 4_000_000;
+    connect(next, 42, 22_000).received(report(1, true, experience(22_000, 0, 0), Experience.NONE));
+    nowUs += 5_000_000;
+    frozen.closed();
+
+    assertThat(FoundViewings.join(Stream.of(site, next).flatMap(it -> it.takeAll().stream()).toList()))
+        .extracting("site", "playedMs", "end")
+        .containsExactly(tuple("s2", 22_000, "left"));
+  }
+
+  @Test
+  void aLaterLineDoesNotMoveTheStart() {
+    List<ViewingRecord> lines = new ArrayList<>();
+    for (int number = 1; number <= 2; number++) {
+      ViewingTap tap = reporter("ann");
+      tap.received(report(number, false, experience(1_000, 0, 0), Experience.NONE));
+      tap.closed();
+      lines.addAll(site.takeAll());
+      nowUs += 30_000_000;
+    }
+
+    assertThat(FoundViewings.join(lines))
+        .extracting("sn", "started")
+        .containsExactly(tuple(2, DAY.toEpochMilli() - 90_000));
+  }
+
+  @Test
+  void aViewingKeepsTheOrdersOfTheTicketsThatItHasReplaced() {
+    List<ViewingRecord> lines = new ArrayList<>();
+    int number = 0;
+    for (String order : List.of("A-1", "A-2", "A-3", "")) {
+      nowUs += 1_000_000;
+      ViewingTap tap = reporter("ann");
+      tap.soldAs(new Sale(Optional.empty(), ShowRange.WHOLE, order, ""));
+      tap.received(report(++number, false, experience(1_000, 0, 0), Experience.NONE));
+      lines.addAll(number % 2 == 0 ? site.takeAll() : List.of());
+    }
+
+    assertThat(FoundViewings.join(lines))
+        .extracting("order", "earlierOrders")
+        .containsExactly(tuple("A-3", List.of("A-1", "A-2")));
+  }
+
+  @Test
+  void aViewingThatEndsWithAMoveCountsIt() {
+    ViewingTap tap = reporter("ann");
+    tap.received(report(1, false, experience(1_000, 0, 0), Experience.NONE));
+    tap.received(new ViewerMessage.Rest());
+
+    assertThat(site.takeAll()).extracting("end", "moves").containsExactly(tuple("moved", 1));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"900000, 900000, true", "900000, 800000, false", "500000, 900000, false"})
+  void aPlayerIsBelievedWithinItsRangeAndTheTimeThatHasPassed(
+      long agoMs, int playedMs, boolean believed) {
+    ViewingTap tap = reporter("eve");
+    tap.soldAs(new Sale(Optional.empty(), new ShowRange(60, 120), "", ""));
+    var played =
+        new ViewerMessage.Played(
+            now().toEpochMilli() - agoMs, List.of(new PlayedParts.Span(0, 900_000)));
+    tap.received(
+        new Report(42, 1, 0, true, false, experience(playedMs, 0, 0), Experience.NONE, played));
+
+    assertThat(site.takeAll().getFirst().played())
+        .isEqualTo(believed ? List.of(new Part(60, 120)) : List.of());
   }
 
   @Test

@@ -30,7 +30,7 @@ public final class ViewingsDoor {
             record ->
                 Ban.covering(record.viewer(), Digest.parse(record.cid()))
                     .contains(Ban.of("ann", Digest.ZERO)));
-    for (ViewingRecord record : ViewingFiles.read(file, ALL).toList()) {
+    for (ViewingRecord record : files.read(file, ALL).toList()) {
       assertThat(List.of(record.site(), record.title(), record.end())).doesNotContainNull();
       assertThat(record.viewer()).isNotEqualTo("ann");
       assertThat(record.cid()).hasSize(64);

@@ -1,5 +1,6 @@
 package com.lumendome.edge.site.session;
 
+import com.lumendome.protocol.Window;
 import java.time.Instant;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
@@ -341,11 +342,33 @@ public final class Session {
 
   /** Takes what limits all of the site's viewers, for this one's record. */
   public void limitedBy(PictureLimit ofSite) {
-    if (standing != Standing.SEATED || place.baseOnly) {
-      link.limitedBy(PictureLimit.SEAT);
-    } else {
-      link.limitedBy(ofSite != PictureLimit.CPU && path.isFull() ? PictureLimit.LINK : ofSite);
+    PictureLimit limit = ofSite != PictureLimit.CPU && path.isFull() ? PictureLimit.LINK : ofSite;
+    limit = standing != Standing.SEATED || place.baseOnly ? PictureLimit.SEAT : limit;
+    link.limitedBy(limit != PictureLimit.NONE && isSharp() ? PictureLimit.NONE : limit);
+  }
+
+  /** Whether its view is nearer to the level that it has asked for than to the next. */
+  private boolean isSharp() {
+    Bid latest = bid();
+    return latest != null && latest.maxLevel() > 0 && levelInView() >= latest.maxLevel() - 0.5;
+  }
+
+  /** The mean level of the tiles in the view of its last bid, or NaN if that was not playing. */
+  public double levelInView() {
+    Bid latest = bid();
+    MediaSession sent = stream();
+    if (latest == null
+        || sent == null
+        || latest.windows().isEmpty()
+        || latest.playhead().waitMs() != 0) {
+      return Double.NaN;
     }
+    Window view = latest.windows().getFirst();
+    double sum = 0;
+    for (int tile = 0; tile < Grid.TILES; tile++) {
+      sum += view.share(tile) * sent.level(view.startMs() / Grid.SEGMENT_MS, tile);
+    }
+    return sum / view.totalShare();
   }
 
   /** Has the next tick send the viewer a burst, ahead of those that only carry media. */

@@ -55,7 +55,7 @@ class FoundViewingsTest {
     site.start();
   }
 
-  private static ViewingRecord line(String viewer, String site, long ts, long bytes) {
+  static ViewingRecord line(String viewer, String site, long ts, long bytes) {
     return new ViewingRecord(
         ts,
         1_000_000,

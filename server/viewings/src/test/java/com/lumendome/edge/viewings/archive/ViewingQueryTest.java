@@ -3,6 +3,11 @@ package com.lumendome.edge.viewings.archive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.ArrayList;
+import java.time.LocalDate;
+import java.nio.file.Path;
+import java.io.IOException;
 import com.lumendome.edge.viewings.archive.ViewingQuery.Slice;
 import com.lumendome.host.Json;
 import com.lumendome.transport.http.Request;
@@ -28,14 +33,35 @@ class ViewingQueryTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"ann", "zoë", "a\"b", "a\\", "\"viewer\":\"x\"", "🎸"})
-  void noLineIsRuledOutOfItsOwnSliceUnparsed(String viewer) {
-    String line = new String(Json.write(Map.of("viewer", viewer)), UTF_8);
-    List<Slice> slices =
-        LongStream.range(0, 16).mapToObj(n -> new Slice(n << 28, (n + 1) << 28)).toList();
+  void aLineIsReadForItsOwnSliceAloneHoweverItsFileChanges(String viewer, @TempDir Path folder)
+      throws IOException {
+    ViewingFiles files = new ViewingFiles(folder, 1 << 20);
+    files.append(List.of(line("first"), line(viewer)), LocalDate.EPOCH);
+    assertThat(viewersBySlice(files)).containsExactlyInAnyOrder("first", viewer);
 
-    assertThat(slices)
-        .filteredOn(slice -> slice.has(viewer))
-        .singleElement()
-        .matches(slice -> new ViewingQuery("", "", 0, 1, slice).mayMatch().test(line));
+    files.append(List.of(line("later")), LocalDate.EPOCH);
+    assertThat(viewersBySlice(files)).containsExactlyInAnyOrder("first", viewer, "later");
+
+    files.eraseSome(files.toErase(), it -> it.viewer().equals("first"));
+    assertThat(viewersBySlice(files)).containsExactlyInAnyOrder(viewer, "later");
+    assertThat(files.read(files.list().getFirst(), new ViewingQuery(viewer, "", 0, 1)))
+        .containsExactly(line(viewer));
+  }
+
+  private static List<String> viewersBySlice(ViewingFiles files) throws IOException {
+    List<String> viewers = new ArrayList<>();
+    for (long n = 0; n < 16; n++) {
+      Slice slice = new Slice(n << 28, (n + 1) << 28);
+      for (ViewingRecord line :
+          files.read(files.list().getFirst(), new ViewingQuery("", "", 0, 1, slice)).toList()) {
+        assertThat(slice.has(line.viewer())).isTrue();
+        viewers.add(line.viewer());
+      }
+    }
+    return viewers;
+  }
+
+  private static ViewingRecord line(String viewer) {
+    return FoundViewingsTest.line(viewer, "s1", 0, 0);
   }
 }
