@@ -81,7 +81,7 @@ paths:
   /v1/viewings:
     get:
       summary: Lists viewings, a page at a time
-      description: A page has all viewings of some viewers, and at most 20,000. It may be empty and have a next.
+      description: A page has all viewings of some viewers, and at most 20,000, from 16 MiB of records. It may be empty and have a next.
       security: [{reports: []}]
       parameters:
         - {name: viewer, in: query, schema: {type: string}}

@@ -25,8 +25,8 @@ public final class ViewingsDoor {
   /** Whatever a site's file holds, a delete goes through, and leaves only whole records. */
   public static void file(Path folder, byte[] input) throws IOException {
     Path file = Files.write(folder.resolve("2027-01-01-000001.jsonl"), input);
-    new ViewingFiles(folder, ViewingArchive.MAX_BYTES)
-        .erase(
+    ViewingFiles files = new ViewingFiles(folder, ViewingArchive.MAX_BYTES);
+    files.eraseSome(files.toErase(),
             record ->
                 Ban.covering(record.viewer(), Digest.parse(record.cid()))
                     .contains(Ban.of("ann", Digest.ZERO)));
