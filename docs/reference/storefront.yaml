@@ -129,7 +129,7 @@ components:
   parameters:
     Show: {name: show, in: path, required: true, description: "An id, or a title for its newest version", schema: {type: string}}
     Since: {name: since, in: query, description: "A time, or ms since 1970", schema: {type: string}}
-    Until: {name: until, in: query, description: "A time, or ms since 1970", schema: {type: string}}
+    Until: {name: until, in: query, description: "A time, or ms since 1970. The span ends just before it", schema: {type: string}}
   responses:
     Refusal:
       description: One line that names the cause

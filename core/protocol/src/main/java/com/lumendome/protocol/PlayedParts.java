@@ -50,11 +50,16 @@ public final class PlayedParts {
 
   /** The longest {@link #MOST}, in order and apart. */
   public List<Span> list() {
-    List<Span> longest = new ArrayList<>(spans);
+    List<Span> longest = withNewest();
     if (longest.size() > MOST) {
       dropShortest(longest);
     }
     return longest;
+  }
+
+  /** The same, and the newest however short it is. */
+  public List<Span> withNewest() {
+    return new ArrayList<>(spans);
   }
 
   /** Returns where it was. */

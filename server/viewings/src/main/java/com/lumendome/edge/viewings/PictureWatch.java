@@ -47,7 +47,7 @@ final class PictureWatch {
   /** All of the stay's. */
   List<PlayedParts.Span> parts() {
     parts.add(fromMs, last.positionMs());
-    return parts.list();
+    return parts.withNewest();
   }
 
   /** The time played since the last {@link #forgetBlur}, by what limited the picture. */
