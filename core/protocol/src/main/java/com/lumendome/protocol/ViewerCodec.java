@@ -37,7 +37,7 @@ import java.util.List;
  * want      6 | playhead | link
  * rest      7
  * report    8 | viewing u64 | number u32 | age u32 | flags u8 | total | confirmed
- * with parts 9 | as a report | started u64 | count u16 | (from u32 | until u32)...
+ * parts    10 | as a report | started u64 | count u16 | (from u32 | until u32)...
  *
  * playhead  epoch u32 | position u32 | wait i32 | base from u32
  * link      rate u32 | round trip u16 | received u64
@@ -60,7 +60,7 @@ public final class ViewerCodec {
   private static final byte WANT = 6;
   private static final byte REST = 7;
   private static final byte REPORT = 8;
-  private static final byte REPORT_WITH_PARTS = 9;
+  private static final byte REPORT_WITH_PARTS = 10;
   private static final int REPORT_BYTES = 18 + 2 * 32;
   private static final int LEAVING = 1;
   private static final int AT_END = 2;

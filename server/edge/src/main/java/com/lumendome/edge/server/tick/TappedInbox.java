@@ -31,7 +31,7 @@ public record TappedInbox(SiteInbox site, Viewings viewings) implements SiteInbo
     tap.explainBlurWith(link::limit);
     link.sold().ifPresent(tap::playsTwinOf);
     tap.soldAs(link.sale());
-    link.recordedBy(viewings.wall());
+    link.recordedBy(viewings.wall()::millis);
     return new Tapped(site.enter(link, viewer, show, hello, fence), tap);
   }
 

@@ -2,8 +2,8 @@ package com.lumendome.edge.server.write;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import java.time.InstantSource;
-import java.time.Instant;
+import java.util.function.LongSupplier;
+import java.util.OptionalLong;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.monitoring.ViewerMeters.Cut;
 import com.lumendome.edge.site.link.PictureLimit;
@@ -55,7 +55,7 @@ public final class SocketLink implements ViewerLink {
   private final TcpWatch watch;
   private final UnreadMedia unread = new UnreadMedia();
   private volatile PictureLimit limit = PictureLimit.NONE;
-  private volatile Optional<InstantSource> wall = Optional.empty();
+  private volatile Supplier<OptionalLong> wallMs = OptionalLong::empty;
   private volatile boolean ended; // set by the event loop
   private boolean tellsParts; // the event loop only
   private boolean playsOn; // the event loop only
@@ -108,13 +108,13 @@ public final class SocketLink implements ViewerLink {
   }
 
   @Override
-  public void recordedBy(InstantSource clock) {
-    wall = Optional.of(clock);
+  public void recordedBy(LongSupplier clockMs) {
+    wallMs = () -> OptionalLong.of(clockMs.getAsLong());
   }
 
   @Override
-  public Optional<Instant> timeOfRecords() {
-    return wall.map(InstantSource::instant);
+  public OptionalLong timeOfRecordsMs() {
+    return wallMs.get();
   }
 
   @Override

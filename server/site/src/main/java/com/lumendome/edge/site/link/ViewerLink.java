@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.link;
 
-import java.time.InstantSource;
-import java.time.Instant;
+import java.util.function.LongSupplier;
+import java.util.OptionalLong;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
@@ -56,11 +56,11 @@ public interface ViewerLink {
   }
 
   /** Says that the viewing is recorded, and by which clock. Call it before the site has the link. */
-  default void recordedBy(InstantSource wall) {}
+  default void recordedBy(LongSupplier wallMs) {}
 
-  /** Empty unless the viewing is recorded. */
-  default Optional<Instant> timeOfRecords() {
-    return Optional.empty();
+  /** Since 1970. Empty unless the viewing is recorded. */
+  default OptionalLong timeOfRecordsMs() {
+    return OptionalLong.empty();
   }
 
   /** Says what, as far as the site knows, holds the viewer's picture down. */

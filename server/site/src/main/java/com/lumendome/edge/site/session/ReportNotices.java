@@ -63,8 +63,8 @@ public final class ReportNotices {
       asked = true;
       if (session.hello.can(Ability.PARTS)) {
         session
-            .timeOfRecords()
-            .ifPresent(now -> session.outbox.addNotice(new PartsWanted(now.toEpochMilli())));
+            .timeOfRecordsMs()
+            .ifPresent(nowMs -> session.outbox.addNotice(new PartsWanted(nowMs)));
       }
       session.outbox.addNotice(new ReportTaken(0));
     }

@@ -1,7 +1,7 @@
 package com.lumendome.edge.site.session;
 
+import java.util.OptionalLong;
 import com.lumendome.protocol.Window;
-import java.time.Instant;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -336,8 +336,8 @@ public final class Session {
   }
 
   /** Empty unless the viewing is recorded. */
-  Optional<Instant> timeOfRecords() {
-    return link.timeOfRecords();
+  OptionalLong timeOfRecordsMs() {
+    return link.timeOfRecordsMs();
   }
 
   /** Takes what limits all of the site's viewers, for this one's record. */
