@@ -4,7 +4,6 @@ import static com.lumendome.media.Grid.LEVELS;
 import static com.lumendome.media.Grid.TILES;
 import static java.util.stream.Collectors.toList;
 
-import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Digest;
@@ -24,6 +23,7 @@ import com.lumendome.protocol.SiteMessage.Neighbors;
 import com.lumendome.protocol.SiteMessage.Outcome;
 import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Padding;
+import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.Ready;
 import com.lumendome.protocol.SiteMessage.Reason;

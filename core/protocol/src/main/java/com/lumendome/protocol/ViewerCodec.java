@@ -2,7 +2,6 @@ package com.lumendome.protocol;
 
 import static com.lumendome.media.Grid.TILES;
 
-import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Manifest;
@@ -12,6 +11,7 @@ import com.lumendome.protocol.Hello.Need;
 import com.lumendome.protocol.ViewerMessage.Ask;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
+import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;

@@ -1,10 +1,10 @@
 package com.lumendome.protocol;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Grid;
 import com.lumendome.media.Pose;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a player sends to its site. */
 public sealed interface ViewerMessage {

@@ -1,6 +1,5 @@
 package com.lumendome.storefront;
 
-import com.lumendome.transport.http.Request;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.control.ControlLog;
 import com.lumendome.node.Node;
@@ -11,6 +10,7 @@ import com.lumendome.state.map.MapState;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
+import com.lumendome.transport.http.Request;
 import java.time.Duration;
 
 /** How an origin asks the rest of the cluster on a shop's behalf. Calls block. */

@@ -1,8 +1,8 @@
 package com.lumendome.storefront;
 
 import com.lumendome.edge.viewings.archive.FoundViewings;
-import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
+import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.Song;
 import java.util.LinkedHashSet;

@@ -1,6 +1,5 @@
 package com.lumendome.storefront;
 
-import com.lumendome.transport.http.ByteRoom;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Member;
@@ -14,6 +13,7 @@ import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.ShowNotes;
 import com.lumendome.state.catalogue.Version;
 import com.lumendome.transport.client.OperatorClient;
+import com.lumendome.transport.http.ByteRoom;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import com.lumendome.transport.http.Turns;
@@ -65,7 +65,8 @@ final class ViewingReports {
       ClusterFile cluster = inquiry.cluster();
       try (OperatorClient client = inquiry.clientFor(request, cluster, ViewingQuery.TIMEOUT)) {
         Sites all = sites(request, cluster, client);
-        return answers.admit(Response.json(page(version.map(it -> only(it, all)).orElse(all), query)));
+        return answers.admit(
+            Response.json(page(version.map(it -> only(it, all)).orElse(all), query)));
       }
     }
   }

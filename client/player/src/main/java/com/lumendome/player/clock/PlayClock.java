@@ -1,11 +1,11 @@
 package com.lumendome.player.clock;
 
-import java.util.List;
-import com.lumendome.protocol.PlayedParts;
 import com.lumendome.media.Grid;
 import com.lumendome.media.range.ShowRange;
 import com.lumendome.player.PlaybackState;
 import com.lumendome.player.buffer.TileBuffer;
+import com.lumendome.protocol.PlayedParts;
+import java.util.List;
 
 /** The playhead. It moves only through segments that can be displayed, so none is ever skipped. */
 public final class PlayClock {

@@ -2,7 +2,6 @@ package com.lumendome.player.report;
 
 import static com.lumendome.media.Numbers.clamp;
 
-import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.media.Pose;
 import com.lumendome.player.buffer.TileBuffer;
 import com.lumendome.player.clock.PlayClock;
@@ -12,6 +11,7 @@ import com.lumendome.protocol.SiteMessage;
 import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.Slowness;
+import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.protocol.ViewerMessage.Report;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,6 @@ package com.lumendome.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.protocol.PlayedParts;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Bytes;
 import com.lumendome.media.Catalog;
@@ -26,6 +25,7 @@ import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;

@@ -1,12 +1,12 @@
 package com.lumendome.lab.plays;
 
-import com.lumendome.media.Catalog;
-import com.lumendome.media.SegmentIndex;
-import com.lumendome.media.Grid;
 import com.lumendome.media.Bytes;
-import com.lumendome.protocol.SiteMessage.SegmentHead;
-import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.media.Catalog;
+import com.lumendome.media.Grid;
+import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.SiteMessage;
+import com.lumendome.protocol.SiteMessage.BasePiece;
+import com.lumendome.protocol.SiteMessage.SegmentHead;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Collections;

@@ -1,6 +1,7 @@
 package com.lumendome.lab.plays;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,15 +65,16 @@ class RandomPlaysTest {
     }
     sitting.leave();
 
-    String replay =
-        "%s; replay with -Dplays.seed=%d -Dplays.sequences=1".formatted(story, seed);
+    String replay = "%s; replay with -Dplays.seed=%d -Dplays.sequences=1".formatted(story, seed);
     for (long sinceMs : new long[] {0, lastStayMs}) {
       List<ViewingRecord> records = sitting.records(sinceMs);
       assertThat(records)
           .as(replay)
           .map(RandomPlaysTest::secondsOf)
           .containsExactly(sitting.drawnSeconds());
-      assertThat(records.getFirst().started() - Sitting.OPENED_MS).as(replay).isBetween(-100L, 100L);
+      assertThat(records.getFirst().started() - Sitting.OPENED_MS)
+          .as(replay)
+          .isBetween(-100L, 100L);
     }
   }
 
@@ -81,7 +83,16 @@ class RandomPlaysTest {
     int toMs = random.nextInt(BareShow.SECONDS * 1_000);
     RecordingSite site = sitting.sites.get(random.nextInt(2));
     String action =
-        List.of("seek", "seek", "pause", "dropout", "lost seek", "sleep", "crash", "start", "ticket")
+        List.of(
+                "seek",
+                "seek",
+                "pause",
+                "dropout",
+                "lost seek",
+                "sleep",
+                "crash",
+                "start",
+                "ticket")
             .get(random.nextInt(9));
     switch (action) {
       case "seek" -> sitting.seek(toMs);

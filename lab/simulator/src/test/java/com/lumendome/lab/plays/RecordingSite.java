@@ -1,15 +1,13 @@
 package com.lumendome.lab.plays;
 
-import com.lumendome.edge.viewings.Viewings;
 import com.lumendome.edge.viewings.ViewingTap;
+import com.lumendome.edge.viewings.Viewings;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.player.Dialer;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage;
-import com.lumendome.protocol.ViewerMessage;
-import com.lumendome.protocol.ViewerCodec;
 import com.lumendome.protocol.SiteMessage.Beat;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Pace;
@@ -20,6 +18,8 @@ import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.SiteMessage.Slowness;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.SiteMessage.Welcome;
+import com.lumendome.protocol.ViewerCodec;
+import com.lumendome.protocol.ViewerMessage;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.protocol.ViewerMessage.Rest;

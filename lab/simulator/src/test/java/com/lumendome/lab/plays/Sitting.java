@@ -1,8 +1,9 @@
 package com.lumendome.lab.plays;
 
 import com.lumendome.edge.viewings.archive.FoundViewings;
-import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.edge.viewings.archive.ViewingQuery;
+import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.media.Pose;
 import com.lumendome.player.Dialer;
 import com.lumendome.player.Player;
 import com.lumendome.player.PlayerConfig;
@@ -10,7 +11,6 @@ import com.lumendome.player.PlayerListener;
 import com.lumendome.player.Randomness;
 import com.lumendome.player.decode.DecoderLimits;
 import com.lumendome.player.predict.CalibratedPredictor;
-import com.lumendome.media.Pose;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
 import java.util.ArrayList;

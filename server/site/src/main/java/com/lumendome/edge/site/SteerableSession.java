@@ -10,8 +10,6 @@ import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage.MoveTo;
 import com.lumendome.protocol.SiteMessage.Standing;
-import com.lumendome.protocol.ViewerMessage.Bid;
-import com.lumendome.protocol.Window;
 
 /** A session, as steering sees it. */
 record SteerableSession(Session session) implements Steerable {

@@ -2,10 +2,9 @@ package com.lumendome.edge.site;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashSet;
-import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Auction;
 import com.lumendome.edge.site.SiteRig.Viewer;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello.Need;
@@ -13,6 +12,7 @@ import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.protocol.ViewerMessage.Rest;
+import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 

@@ -1,9 +1,9 @@
 package com.lumendome.edge.site;
 
-import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.SiteLog.Granted;
 import com.lumendome.edge.site.link.PeerShare;
+import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.site.link.TcpState;
 import com.lumendome.edge.site.link.UnreadMedia;

@@ -1,7 +1,5 @@
 package com.lumendome.traces.disk;
 
-import java.util.LinkedHashMap;
-import java.util.HashMap;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Grid;
@@ -13,7 +11,9 @@ import com.lumendome.traces.wire.MapWindow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

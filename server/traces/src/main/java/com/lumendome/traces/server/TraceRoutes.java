@@ -157,7 +157,8 @@ final class TraceRoutes {
     node.loop()
         .execute(
             nowUs ->
-                store.receive(caller, TraceCodec.encode(new MapQuery(window, MapQuery.FRESH, nowUs)), nowUs));
+                store.receive(
+                    caller, TraceCodec.encode(new MapQuery(window, MapQuery.FRESH, nowUs)), nowUs));
     List<byte[]> built = maps.completeOnTimeout(List.of(), FOLLOW_US, TimeUnit.MICROSECONDS).get();
     if (built.isEmpty()) {
       throw new HttpError(503, problem.get().orElse("it is too busy to build these crowd maps"));

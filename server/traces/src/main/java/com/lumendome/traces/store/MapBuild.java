@@ -38,9 +38,7 @@ record MapBuild(WindowMaps window, List<String> viewers) {
                     Entry::viewer,
                     mapping(entry -> TraceChunk.decode(((Entry.Chunk) entry).bytes()), toList())));
     List<String> viewers =
-        chunks.keySet().stream()
-            .sorted(Comparator.comparingLong(StoreGroups::hash))
-            .toList();
+        chunks.keySet().stream().sorted(Comparator.comparingLong(StoreGroups::hash)).toList();
     List<Trace> traces =
         viewers.stream().map(v -> Trace.ofChunks(chunks.getOrDefault(v, List.of()))).toList();
     List<byte[]> maps = new ArrayList<>();

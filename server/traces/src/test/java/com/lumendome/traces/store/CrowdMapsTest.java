@@ -3,7 +3,6 @@ package com.lumendome.traces.store;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.traces.wire.TraceMessage.MapReply;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Trace;
@@ -17,6 +16,7 @@ import com.lumendome.traces.wire.MapWindow;
 import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage.MapQuery;
+import com.lumendome.traces.wire.TraceMessage.MapReply;
 import com.lumendome.traces.wire.TraceMessage.SampleQuery;
 import java.time.Duration;
 import java.time.Instant;
@@ -59,7 +59,8 @@ class CrowdMapsTest {
     for (int viewer = 0; viewer < 5; viewer++) {
       for (int song = 0; song < 3; song++) {
         var samples = TraceChunk.decode(Chunks.of(SHOW, "", song, 90).bytes()).samples();
-        group.result(new Entry.Chunk(SHOW, "v" + viewer, new TraceChunk(song, 0, samples).encode()));
+        group.result(
+            new Entry.Chunk(SHOW, "v" + viewer, new TraceChunk(song, 0, samples).encode()));
       }
     }
     for (int song = 0; song < 3; song++) {

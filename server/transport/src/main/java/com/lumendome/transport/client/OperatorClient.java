@@ -97,7 +97,8 @@ public final class OperatorClient implements AutoCloseable {
         timeout);
   }
 
-  private OperatorClient(ClusterFile cluster, String authorization, SSLContext tls, Duration timeout) {
+  private OperatorClient(
+      ClusterFile cluster, String authorization, SSLContext tls, Duration timeout) {
     this.cluster = cluster;
     this.authorization = authorization;
     Timeout silence = Timeout.of(timeout);

@@ -1,26 +1,25 @@
 package com.lumendome.edge.viewings;
 
-import com.lumendome.edge.viewings.archive.PlayedSeconds;
-import com.lumendome.edge.viewings.archive.Orders;
-import com.lumendome.protocol.ViewerMessage.Played;
-import com.lumendome.media.range.ShowRange;
-import java.util.TreeMap;
-import java.util.List;
-import java.util.Map;
-import com.lumendome.protocol.PlayedParts;
-import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
+import com.lumendome.edge.viewings.archive.Orders;
+import com.lumendome.edge.viewings.archive.PlayedSeconds;
 import com.lumendome.edge.viewings.archive.StallHistory;
 import com.lumendome.edge.viewings.archive.Stretch;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.media.Grid;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.protocol.ViewerMessage.Bid;
+import com.lumendome.protocol.ViewerMessage.Played;
 import com.lumendome.protocol.ViewerMessage.Report;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A viewing whose record has not been written yet. {@link Viewings} holds its lock for a call. */

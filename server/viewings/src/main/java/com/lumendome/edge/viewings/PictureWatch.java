@@ -1,8 +1,8 @@
 package com.lumendome.edge.viewings;
 
-import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.media.Grid;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import java.util.EnumMap;

@@ -1,7 +1,5 @@
 package com.lumendome.edge.viewings;
 
-import java.util.Map;
-import com.lumendome.protocol.PlayedParts;
 import com.lumendome.edge.site.link.PictureLimit;
 import com.lumendome.edge.site.link.Sale;
 import com.lumendome.edge.viewings.archive.Ending;
@@ -11,6 +9,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
 import com.lumendome.protocol.ViewerMessage;
@@ -19,6 +18,7 @@ import com.lumendome.protocol.ViewerMessage.Report;
 import com.lumendome.protocol.ViewerMessage.Rest;
 import com.lumendome.protocol.ViewerMessage.Start;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;

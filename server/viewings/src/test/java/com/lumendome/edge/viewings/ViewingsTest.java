@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.lumendome.edge.site.link.Sale;
-import java.util.Optional;
-import com.lumendome.media.range.ShowRange;
-import com.lumendome.protocol.PlayedParts;
-import com.lumendome.edge.viewings.archive.FoundViewings;
-import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.edge.viewings.archive.AgreedClock;
 import com.lumendome.edge.viewings.archive.ExperienceTotals;
+import com.lumendome.edge.viewings.archive.FoundViewings;
+import com.lumendome.edge.viewings.archive.PlayedSeconds.Part;
 import com.lumendome.edge.viewings.archive.Retention;
 import com.lumendome.edge.viewings.archive.ViewingFiles;
 import com.lumendome.edge.viewings.archive.ViewingPieces;
@@ -20,10 +17,12 @@ import com.lumendome.edge.viewings.archive.ViewingRecord;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
+import com.lumendome.media.range.ShowRange;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
+import com.lumendome.protocol.PlayedParts;
 import com.lumendome.protocol.Playhead;
 import com.lumendome.protocol.SiteMessage.Goodbye;
 import com.lumendome.protocol.SiteMessage.Reason;
@@ -51,6 +50,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -362,7 +362,8 @@ class ViewingsTest {
     nowUs += 5_000_000;
     frozen.closed();
 
-    assertThat(FoundViewings.join(Stream.of(site, next).flatMap(it -> it.takeAll().stream()).toList()))
+    assertThat(
+            FoundViewings.join(Stream.of(site, next).flatMap(it -> it.takeAll().stream()).toList()))
         .extracting("site", "playedMs", "end")
         .containsExactly(tuple("s2", 22_000, "left"));
   }

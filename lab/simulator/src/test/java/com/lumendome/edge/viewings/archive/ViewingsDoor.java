@@ -26,10 +26,11 @@ public final class ViewingsDoor {
   public static void file(Path folder, byte[] input) throws IOException {
     Path file = Files.write(folder.resolve("2027-01-01-000001.jsonl"), input);
     ViewingFiles files = new ViewingFiles(folder, ViewingArchive.MAX_BYTES);
-    files.eraseSome(files.toErase(),
-            record ->
-                Ban.covering(record.viewer(), Digest.parse(record.cid()))
-                    .contains(Ban.of("ann", Digest.ZERO)));
+    files.eraseSome(
+        files.toErase(),
+        record ->
+            Ban.covering(record.viewer(), Digest.parse(record.cid()))
+                .contains(Ban.of("ann", Digest.ZERO)));
     for (ViewingRecord record : files.read(file, ALL).toList()) {
       assertThat(List.of(record.site(), record.title(), record.end())).doesNotContainNull();
       assertThat(record.viewer()).isNotEqualTo("ann");

@@ -130,7 +130,9 @@ final class ViewerHandler extends SimpleChannelInboundHandler<WebSocketFrame> {
       cancelExpiry();
       latestHello = latest;
     } else if (message instanceof Bid || message instanceof ViewerMessage.Rest) {
-      link.expectLastReport(latestHello.can(Ability.REPORT) && message instanceof Bid, latestHello.can(Ability.PARTS));
+      link.expectLastReport(
+          latestHello.can(Ability.REPORT) && message instanceof Bid,
+          latestHello.can(Ability.PARTS));
     }
     if (message instanceof Bid bid && bid.urgent()) {
       link.answers.urgentBidRead(bid.number());

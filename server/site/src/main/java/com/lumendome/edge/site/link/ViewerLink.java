@@ -1,11 +1,11 @@
 package com.lumendome.edge.site.link;
 
-import java.util.function.LongSupplier;
-import java.util.OptionalLong;
 import com.lumendome.media.Digest;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The way to one viewer. No call blocks or calls back into the site. */
@@ -55,7 +55,9 @@ public interface ViewerLink {
     return Sale.PLAIN;
   }
 
-  /** Says that the viewing is recorded, and by which clock. Call it before the site has the link. */
+  /**
+   * Says that the viewing is recorded, and by which clock. Call it before the site has the link.
+   */
   default void recordedBy(LongSupplier wallMs) {}
 
   /** Since 1970. Empty unless the viewing is recorded. */

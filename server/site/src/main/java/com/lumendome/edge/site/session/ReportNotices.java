@@ -1,8 +1,8 @@
 package com.lumendome.edge.site.session;
 
-import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.SiteMessage.PartsWanted;
 import com.lumendome.protocol.SiteMessage.Psnrs;
 import com.lumendome.protocol.SiteMessage.ReportTaken;
 

@@ -1,7 +1,5 @@
 package com.lumendome.edge.site.session;
 
-import java.util.OptionalLong;
-import com.lumendome.protocol.Window;
 import com.lumendome.auction.Allocator;
 import com.lumendome.edge.site.link.BurstBuilder;
 import com.lumendome.edge.site.link.LinkBudget;
@@ -28,12 +26,14 @@ import com.lumendome.protocol.SiteMessage.Pace;
 import com.lumendome.protocol.SiteMessage.Standing;
 import com.lumendome.protocol.ViewerMessage.Bid;
 import com.lumendome.protocol.ViewerMessage.HeldTiles;
+import com.lumendome.protocol.Window;
 import com.lumendome.seats.Seat;
 import com.lumendome.seats.SeatKeeper;
 import com.lumendome.traces.UploadFence;
 import com.lumendome.traces.wire.Entry;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

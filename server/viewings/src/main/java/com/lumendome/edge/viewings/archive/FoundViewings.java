@@ -2,8 +2,6 @@ package com.lumendome.edge.viewings.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.Predicate;
-import java.util.concurrent.atomic.AtomicLong;
 import com.lumendome.config.Member;
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
@@ -22,7 +20,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

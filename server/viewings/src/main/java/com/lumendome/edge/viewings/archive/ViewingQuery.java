@@ -65,7 +65,9 @@ public record ViewingQuery(String viewer, String show, long sinceMs, long untilM
       long count = Math.min(4, until - from);
       return LongStream.range(0, count == 1 ? 0 : count)
           .mapToObj(
-              n -> new Slice(from + (until - from) * n / count, from + (until - from) * (n + 1) / count))
+              n ->
+                  new Slice(
+                      from + (until - from) * n / count, from + (until - from) * (n + 1) / count))
           .toList();
     }
 

@@ -1,18 +1,18 @@
 package com.lumendome.edge.viewings.archive;
 
-import java.util.TreeMap;
-import java.util.Comparator;
-import java.util.Collections;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.lumendome.host.Json;
 import com.lumendome.media.Digest;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -155,9 +155,39 @@ public record ViewingRecord(
 
   private ViewingRecord with(String newTitle, String newEnd) {
     return new ViewingRecord(
-        ts, started, site, viewer, cid, newTitle, sid, sn, msd, playedMs, bsa, bsda, lastStall,
-        qualityDb, moves, refusals, pt, mtp, newEnd, cause, piece, mark, came, bytes, stalls,
-        trouble, sold, blurredMs, played, told, order, earlierOrders, country);
+        ts,
+        started,
+        site,
+        viewer,
+        cid,
+        newTitle,
+        sid,
+        sn,
+        msd,
+        playedMs,
+        bsa,
+        bsda,
+        lastStall,
+        qualityDb,
+        moves,
+        refusals,
+        pt,
+        mtp,
+        newEnd,
+        cause,
+        piece,
+        mark,
+        came,
+        bytes,
+        stalls,
+        trouble,
+        sold,
+        blurredMs,
+        played,
+        told,
+        order,
+        earlierOrders,
+        country);
   }
 
   /** The last line of a viewing, with the bytes and stalls of all its lines. */

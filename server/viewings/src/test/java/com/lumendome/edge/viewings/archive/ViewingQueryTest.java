@@ -1,22 +1,19 @@
 package com.lumendome.edge.viewings.archive;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.ArrayList;
-import java.time.LocalDate;
-import java.nio.file.Path;
-import java.io.IOException;
 import com.lumendome.edge.viewings.archive.ViewingQuery.Slice;
-import com.lumendome.host.Json;
 import com.lumendome.transport.http.Request;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.LocalDate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
