@@ -75,7 +75,7 @@ spec:
           env: [{name: ID, valueFrom: {fieldRef: {fieldPath: metadata.name}}}]
           ports: [{containerPort: 7100}]
           readinessProbe: {httpGet: {path: /ready, port: 7100, scheme: HTTPS}}
-          resources: {requests: {cpu: 1}, limits: {memory: 2Gi}}
+          resources: {requests: {cpu: 1}, limits: {memory: 3Gi}}
           volumeMounts:
             - {name: data, mountPath: /var/lib/lumen}
             - {name: cluster, mountPath: /etc/lumen}

@@ -13,11 +13,17 @@ import java.util.Optional;
  *
  * @param cacheMb {@code cache_memory_mb}, or as much of it as fits
  * @param indexMb the part of the cache that is on the heap
- * @param heapMb the most that the heap may grow to
+ * @param heapMb the most that its own work may take of the heap
  */
 public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   /** Overrides {@link #availableMb}, for a node that shares its machine. */
   public static final String SHARE_PROPERTY = "lumen.memoryMb";
+
+  /**
+   * The control state takes about 300 MB with every part at its limit, and a node that fetches a
+   * snapshot holds two for a moment.
+   */
+  public static final int CONTROL_STATE_MB = 768;
 
   /**
    * A viewer makes this much garbage in about a second. A larger part makes a join's pauses long.
@@ -104,6 +110,16 @@ public record EdgeMemory(int cacheMb, int indexMb, int heapMb) {
   public int usualHeapMb(int viewers) {
     int sessionsMb = youngMb(viewers) + OWN_OLD_MB + viewers / VIEWERS_AN_OLD_MB;
     return Math.min(heapMb, sessionsMb + indexMb);
+  }
+
+  /**
+   * The most that the heap may grow to, with the largest control state. It keeps within the edge's
+   * share of the machine, since the serial collector lets garbage fill all that it may.
+   */
+  public int ceilingMb(long shareMb, int viewers) {
+    int wantedMb = Math.max(LEAST_SESSIONS_MB, usualHeapMb(viewers)) + CONTROL_STATE_MB;
+    long roomMb = shareMb - (cacheMb - indexMb) - OUTSIDE_MB;
+    return (int) Math.max(heapMb, Math.min(wantedMb, roomMb));
   }
 
   public int directMb() {

@@ -27,14 +27,8 @@ public final class NodeLauncher {
 
   public static final int SMALL_CACHE_MB = 256;
 
-  /** The least heap that an origin or an edge has for its own work. */
-  private static final int WORK_MB = 512;
-
-  /**
-   * The control state takes about 300 MB with every part at its limit, and a node that fetches a
-   * snapshot holds two for a moment. A heap grows that far only if it must.
-   */
-  private static final int CONTROL_STATE_MB = 768;
+  /** What an origin's heap has for its own work. */
+  private static final int ORIGIN_MB = 512;
 
   private static final List<String> COMMON =
       List.of(
@@ -201,7 +195,7 @@ public final class NodeLauncher {
           case ORIGIN ->
               List.of(
                   "-Xms32m",
-                  "-Xmx" + (WORK_MB + CONTROL_STATE_MB) + "m",
+                  "-Xmx" + (ORIGIN_MB + EdgeMemory.CONTROL_STATE_MB) + "m",
                   "-XX:MaxDirectMemorySize=2g");
           case REGISTRAR, TRACES ->
               List.of("-Xms32m", "-Xmn16m", "-Xmx2g", "-XX:ActiveProcessorCount=4");
@@ -231,8 +225,7 @@ public final class NodeLauncher {
       options.addAll(LARGE);
       options.addAll(largeHeap(memory, cluster.site(id).viewers(), cores, alone));
     }
-    int workMb = Math.max(WORK_MB, memory.usualHeapMb(cluster.site(id).viewers()));
-    options.add("-Xmx" + Math.max(memory.heapMb(), workMb + CONTROL_STATE_MB) + "m");
+    options.add("-Xmx" + memory.ceilingMb(shareMb, cluster.site(id).viewers()) + "m");
     options.add("-XX:MaxDirectMemorySize=" + memory.directMb() + "m");
     options.add("-D" + EdgeMemory.SHARE_PROPERTY + "=" + shareMb);
     return options;

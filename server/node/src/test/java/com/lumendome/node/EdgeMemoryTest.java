@@ -35,6 +35,14 @@ class EdgeMemoryTest {
   }
 
   @Test
+  void theHeapHasRoomForTheControlStateAsFarAsTheMachineHas() {
+    EdgeMemory small = new EdgeMemory(128, 32, 544);
+    assertThat(small.ceilingMb(4_096, 100)).isEqualTo(1_280);
+    assertThat(small.ceilingMb(1_600, 100)).isEqualTo(992);
+    assertThat(small.ceilingMb(1_024, 100)).isEqualTo(544);
+  }
+
+  @Test
   void theUsualHeapFollowsTheAudienceAndLeavesRoomToGrow() {
     EdgeMemory memory = EdgeMemory.within(4_096, cluster, "s1");
     assertThat(memory.youngMb(3)).isEqualTo(32);

@@ -117,6 +117,11 @@ public final class LogCaller {
         if (answer.isDone()) {
           return;
         }
+        if (leftMs <= 0 && call.equals(LogCall.VIEW) && !working.isEmpty()) {
+          // A large one is on its way. The call fails by itself if that stops.
+          host.after(NEXT_TRY_MS, this);
+          return;
+        }
         if (leftMs <= 0) {
           answer.completeExceptionally(
               new LogUnavailableException(
