@@ -25,7 +25,25 @@ A follower keeps its old state in use while it loads a fetched one. Two states d
 
 All ten nodes of a new cluster ran under `lumen up` on four cores of a busy machine, with the script that filled them. A sale was asked for every 0.2 s. These are single runs.
 
-RESULTS
+| While it took | Longest time between two sales |
+|---|---|
+| 2,000,000 bans, in 108 s | 0.77 s, and 1.03 s in an earlier run |
+| 1,499,000 refunds, in 66 s | 0.85 s |
+| 50,000 showings, in 138 s | 0.53 s |
+| The set lists of 999 shows, four times | 0.68 s |
+
+There was no election, and no node ended. Origins and the site then had 297 MB alive, registrars 386 MB and a trace store 404 MB. The log files had 237 to 247 MB. The origins' processes peaked at 1.1 GB, and at 1.5 GB with a fetched snapshot.
+
+| Node | Ready after |
+|---|---|
+| An origin that was paused, and had to fetch a snapshot | 11 s |
+| An origin, restarted | 14 s |
+| A site with an empty disk | 26 s |
+| A registrar, restarted | 13 s |
+| A registrar with an empty disk | 22 s |
+| Seven nodes, restarted together, until the first sale | 43 s |
+
+The pauses in sales during those restarts are not known. The script's buyer showed one of 11 s before or at the first of them, which hides any shorter one. That matches the time for which the script itself searched a log of 1.5 million lines, but the run was not repeated to prove it.
 
 A cluster of 0.7.0 was filled with two million bans, and both origins ended with full heaps. On the same folders the new program was ready after 34 and 35 s, and sold. The registrars followed one by one, and one of them then started on 0.7.0 again, from a file that the new program had written.
 
@@ -33,7 +51,6 @@ A cluster of 0.7.0 was filled with two million bans, and both origins ended with
 
 - The first plan left the Raft library alone. Its ring would have kept 920 MB of set lists in every member.
 - A higher ceiling was taken to be free. Registrars with 385 MB alive reached 2.2 GB, so the serial collector seems to fill all that it may before it collects. An edge's ceiling therefore keeps within its share of the machine.
-- One run showed no sale for 11 s. The script had spent that time searching a log of 1.5 million lines, which held up its own buyer.
 
 ## Left
 
