@@ -3,6 +3,7 @@ package com.lumendome.traces.store;
 import static com.lumendome.traces.Chunks.SHOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.testing.KnownBug;
 import com.lumendome.media.CrowdMap;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Trace;
@@ -73,6 +74,20 @@ class CrowdMapsTest {
     watch("preview", 1_000, 0, -90);
     watch("buyer", 5, 2, 90);
     assertThat(mapAfter(2, 12)).isEqualTo(expected(5, 2, 90, 12));
+  }
+
+  @Test
+  @KnownBug(journal = "previews-crowd-buyers-out-of-heat", failsWith = "the buyers' map")
+  void fiveViewersAmongTwentyThousandGetTheirMap() {
+    Ledger ledger = new Ledger(new MemoryStorage(), 1, "");
+    for (int viewer = 1; viewer <= 20_000; viewer++) {
+      ledger.copy(new Position(7, viewer), Chunks.of(SHOW, "v" + viewer, viewer <= 5 ? 2 : 0, 90));
+    }
+    ledger.sync();
+    MapWindow window = new MapWindow(SHOW, 0);
+    MapBuild built = MapBuild.of(window, ledger.index().sample(window, 48, Integer.MAX_VALUE));
+
+    assertThat(built.window().maps().get(12)).as("the buyers' map").isNotEmpty();
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.lumendome.protocol.Experience;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -434,6 +435,24 @@ class ViewerPortTest {
 
     assertThat(guest.left).succeedsWithin(LONG);
     assertThat(guest.received).as("uploads after the ticket's end").isEmpty();
+  }
+
+  @Test
+  void aPlayerThatPlaysOnAfterItsRefundMayReportAgain() throws Exception {
+    TestViewer viewer = dial(ViewerCodec.target("good", HELLO.and(Ability.REPORT).and(Ability.PARTS)));
+    Guest guest = take(guests);
+    viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(BID)), true).join();
+    assertThat(take(guest.received)).isInstanceOf(Bid.class);
+    take(enders).accept(Goodbye.of(Reason.BAD_TICKET, "revoked"));
+    assertThat(take(viewer.received)).isInstanceOf(Goodbye.class);
+
+    for (int number = 1; number <= 2; number++) {
+      var report =
+          new ViewerMessage.Report(1, number, 0, false, false, Experience.NONE, Experience.NONE);
+      viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(report)), true).join();
+      assertThat(take(guest.received)).isEqualTo(report);
+    }
+    assertThat(guest.left).succeedsWithin(LONG);
   }
 
   /** Netty logs a stack trace for each connection that a stopping thread has yet to take up. */

@@ -2,6 +2,8 @@ package com.lumendome.edge.viewings.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.function.LongFunction;
+import java.util.Optional;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Role;
 import com.lumendome.keys.LocalCluster;
@@ -39,6 +41,28 @@ class FoundViewingsTest {
 
       assertThat(found.failures()).isEmpty();
       assertThat(found.records()).singleElement().extracting(ViewingRecord::bytes).isEqualTo(42L);
+    }
+  }
+
+  @Test
+  void anAnswerIsBoundedInBytes(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("cluster.yaml");
+    ClusterFile cluster = LocalCluster.create(file, 1);
+    ViewingRecord[] lines = {line("ann", "s1", 2_000_000, 1), line("bob", "s1", 2_000_000, 1)};
+    long bytes = ViewingFiles.lines(List.of(lines)).length - lines.length;
+    try (Node s1 = new Node(file, "s1", Role.EDGE);
+        OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(30))) {
+      serve(s1, lines);
+      LongFunction<Optional<FoundViewings>> within =
+          most ->
+              FoundViewings.ask(
+                  client,
+                  List.of(cluster.member("s1")),
+                  new ViewingQuery("", "", 0, Long.MAX_VALUE),
+                  new FoundViewings.Most(100, most));
+
+      assertThat(within.apply(bytes).orElseThrow().records()).hasSize(2);
+      assertThat(within.apply(bytes - 1)).isEmpty();
     }
   }
 
