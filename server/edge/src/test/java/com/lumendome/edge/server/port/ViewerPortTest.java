@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
-import com.lumendome.protocol.Experience;
 import com.lumendome.edge.server.monitoring.ViewerMeters;
 import com.lumendome.edge.server.write.WriteDispatcher;
 import com.lumendome.edge.site.link.ViewerLink;
@@ -16,6 +15,7 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.Pose;
 import com.lumendome.media.TraceChunk;
 import com.lumendome.protocol.Ability;
+import com.lumendome.protocol.Experience;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.LinkReport;
 import com.lumendome.protocol.Playhead;
@@ -439,7 +439,8 @@ class ViewerPortTest {
 
   @Test
   void aPlayerThatPlaysOnAfterItsRefundMayReportAgain() throws Exception {
-    TestViewer viewer = dial(ViewerCodec.target("good", HELLO.and(Ability.REPORT).and(Ability.PARTS)));
+    TestViewer viewer =
+        dial(ViewerCodec.target("good", HELLO.and(Ability.REPORT).and(Ability.PARTS)));
     Guest guest = take(guests);
     viewer.socket.sendBinary(ByteBuffer.wrap(ViewerCodec.encode(BID)), true).join();
     assertThat(take(guest.received)).isInstanceOf(Bid.class);

@@ -2,8 +2,6 @@ package com.lumendome.edge.viewings.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.LongFunction;
-import java.util.Optional;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.Role;
 import com.lumendome.keys.LocalCluster;
@@ -16,6 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
