@@ -59,6 +59,7 @@ import org.jspecify.annotations.Nullable;
 public final class EdgeServer {
   private final Node node;
   private final NodeTickets tickets;
+  private final CacheHealth cacheHealth;
   private final Cache cache;
   private final NodeClient fetchClient;
   private final StoreSources stores;
@@ -89,6 +90,7 @@ public final class EdgeServer {
     // Claimed first, since a cache evicts as soon as it has opened, and the folder may be
     // another's.
     node.dataFolder();
+    cacheHealth = new CacheHealth(node.parts());
     cache =
         node.own(
             new Cache(
@@ -96,7 +98,7 @@ public final class EdgeServer {
                 plan.cacheLimits(),
                 outbox::afterWrites,
                 node.metrics(),
-                new CacheHealth(node.parts())));
+                cacheHealth));
     fetchClient = node.client().on(cache.fetchThreads());
     stores = node.own(new StoreSources());
     feeding = node.own(new FeedingWire(node, cache::serve));
@@ -202,7 +204,7 @@ public final class EdgeServer {
     share.start();
     node.warnWhile(groups::warning);
     access.keepChecking(() -> liftFence(access.log()));
-    node.own(new SiteHealth(node, driver.site(), access));
+    node.own(new SiteHealth(node, driver.site(), access, cacheHealth));
     node.own(
         new SteeringReporter(
             () -> node.loop().call(_ -> driver.site().steeringPartners()), node.metrics()));

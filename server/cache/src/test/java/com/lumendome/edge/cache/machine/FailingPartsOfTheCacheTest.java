@@ -98,6 +98,21 @@ class FailingPartsOfTheCacheTest {
     assertThat(rig.stopped).isFalse();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSED", "WRONG_BYTES"})
+  void aFileThatIsBadAtEveryOriginStopsNoSite(Reason reason) {
+    Show show = rig.open();
+    rig.neighbor.dead = true;
+    rig.bothOrigins(origin -> origin.answers = _ -> new Failed(reason, "it has rotted"));
+
+    for (int i = 0; i < 100; i++, rig.pass(100)) {
+      show.base(50);
+      assertThat(rig.stopped).isFalse();
+    }
+
+    assertThat(rig.failing).containsKeys("the source o1", "the source o2");
+  }
+
   @Test
   void aNeighborThatWaitsForTheSameOriginsIsNotNamedUntilItIsSilentItself() {
     Show show = rig.open();

@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class SiteHealth implements AutoCloseable {
   /** It looks once a second. A key that is being rolled out, or a short pause, is no news. */
-  private static final int LASTING_LOOKS = 3;
+  static final int LASTING_LOOKS = 3;
 
   private static final String KEYS = "the file of ticket keys";
   private static final String SIBLINGS = "the rest of its site";
@@ -51,6 +51,7 @@ public final class SiteHealth implements AutoCloseable {
 
   private final Node node;
   private final NodeAccess access;
+  private final CacheHealth cache;
   private final long judgedFromUs;
   private final ScheduledExecutorService timer = Background.timer("health");
 
@@ -62,7 +63,8 @@ public final class SiteHealth implements AutoCloseable {
 
   /** For a site whose loop runs. */
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the timer.
-  public SiteHealth(Node node, Site site, NodeAccess access) {
+  public SiteHealth(Node node, Site site, NodeAccess access, CacheHealth cache) {
+    this.cache = cache;
     this.node = node;
     this.access = access;
     // No group counts as unreachable in a site's first lease.
@@ -96,7 +98,7 @@ public final class SiteHealth implements AutoCloseable {
     if (!access.informed()) {
       return Fitness.FOR_NOBODY;
     }
-    return node.parts().problem().isEmpty() && access.hasHeardAnOrigin()
+    return node.parts().problem().isEmpty() && !cache.lacksPart() && access.hasHeardAnOrigin()
         ? Fitness.FIT
         : Fitness.NOT_FOR_NEWCOMERS;
   }
@@ -108,6 +110,7 @@ public final class SiteHealth implements AutoCloseable {
 
   private void look(Contact contact) {
     lookAtKeys();
+    cache.look(contact.othersMayDoBetter());
     lookAtUploads(contact.uploads(), contact.atUs());
     lookAtAccess(contact.atUs());
     List<List<String>> groups = node.cluster().registrarIds();

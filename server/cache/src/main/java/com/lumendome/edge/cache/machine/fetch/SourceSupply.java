@@ -99,7 +99,7 @@ public final class SourceSupply {
     mostSentBytesPerSecond = keepsUp || cutOff ? 0 : Math.max(sentBytesPerSecond, remembered);
     tickedAtMs = nowMs;
     scarce = nowMs - keptUpAtMs > LASTING_MS || (cutOff && nowMs - sharpFailedAtMs < REMEMBERED_MS);
-    if (!lackedAtMs.isEmpty() && remotes.areAllFailing()) {
+    if (!lackedAtMs.isEmpty() && remotes.areAllOutOfReach()) {
       health.failsAndStopsSite(PART, "viewers wait for a base layer that no source gives");
     } else {
       health.works(PART);

@@ -10,7 +10,7 @@ public interface HealthPort {
     fails(part, why);
   }
 
-  /** The site cannot serve its viewers without the part. */
+  /** The site cannot serve its viewers without the part, though another site might. */
   default void failsAndStopsSite(String part, String why) {}
 
   default void works(String part) {}

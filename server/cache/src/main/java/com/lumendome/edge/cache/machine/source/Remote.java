@@ -69,6 +69,9 @@ public final class Remote {
 
   private final Lag sharpLag = new Lag();
 
+  /** Whether its last failure was no answer at all. Any site would have got the same refusal. */
+  private boolean unanswered;
+
   private int refusals;
   // A site that has no room for lone viewers may well have some for a crowd.
   private final RefusalBackoff forLoneBase = new RefusalBackoff();
@@ -141,6 +144,11 @@ public final class Remote {
     return Math.max(heardAtMs, pongAtMs) < atMs;
   }
 
+  /** Whether its failures last, and may lie in this site's way to it. */
+  boolean isOutOfReach() {
+    return unanswered && health.isFailing();
+  }
+
   /** Whether it has turned a fetch away for lack of room since then. */
   boolean wasFullSince(long atMs) {
     return fullAtMs >= atMs;
@@ -164,6 +172,7 @@ public final class Remote {
       // It may only be waiting for the same origins. Its ping says whether it is failing itself.
       letDown(askedAtMs);
     } else {
+      unanswered = failed.reason() == Reason.UNREACHABLE;
       health.failed(SegmentKey.of(wanted).brief() + ": " + failed.cause());
       if (failed.reason() != Reason.REFUSED || ++refusals >= MOST_REFUSALS_IN_A_ROW) {
         letDown(askedAtMs);
@@ -229,6 +238,7 @@ public final class Remote {
   void unreachable(String cause, boolean isMissed) {
     unreachable = true;
     if (!isSite() || isMissed) {
+      unanswered = true;
       health.silent(cause);
     }
   }

@@ -227,9 +227,9 @@ public final class Remotes {
     return due;
   }
 
-  /** Whether the operator has been told of every holder. */
-  public boolean areAllFailing() {
-    return holders.stream().allMatch(remote -> remote.health.isFailing());
+  /** Whether the operator has been told of every holder that it does not answer. */
+  public boolean areAllOutOfReach() {
+    return holders.stream().allMatch(Remote::isOutOfReach);
   }
 
   /** To the farthest holder that is up. Any thread may ask. */
