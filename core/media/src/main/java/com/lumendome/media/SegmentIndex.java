@@ -33,6 +33,7 @@ public final class SegmentIndex {
   private static final int ENTRIES = LEVELS * TILES;
   private static final int TERMS_BYTES = 4 + 2;
   public static final int BYTES = ENTRIES * (TERMS_BYTES + Digest.BYTES);
+  public static final int LEVEL_BYTES = BYTES / LEVELS;
 
   private static final int TREE_BYTES = HashTree.bytes(TILES);
 
@@ -104,6 +105,15 @@ public final class SegmentIndex {
   public static SegmentIndex decode(ByteBuffer in) {
     requireLength(in, BYTES);
     return new SegmentIndex(in);
+  }
+
+  /** The length of the base layer's pack, from the first {@link #LEVEL_BYTES} of an index. */
+  public static long baseBytes(ByteBuffer start) {
+    long bytes = 0;
+    for (int tile = 0; tile < TILES; tile++) {
+      bytes += start.getInt(tile * (TERMS_BYTES + Digest.BYTES));
+    }
+    return bytes;
   }
 
   /**

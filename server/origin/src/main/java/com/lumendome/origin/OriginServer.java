@@ -106,6 +106,9 @@ public final class OriginServer {
 
   private static final long UNKNOWN_FILE_BYTES = 16 << 10;
 
+  /** Of a segment's files. */
+  private static final List<String> NEEDED_TO_PLAY = List.of("index", Grid.BASE_LEVEL + ".pack");
+
   private final ShowStorage storage;
   private final ShowReader reader;
   private final StorageThreads threads;
@@ -327,10 +330,18 @@ public final class OriginServer {
   }
 
   private Response openFile(Request request, String show, String path) {
-    OpenRange open = read(show, path, () -> reader.open(path, ByteRange.asked(request)));
+    OpenRange open = read(show, path, () -> openAndInspect(request, show, path));
     usualBytes.put(lastName(path), open.range().total());
     Span span = new Span(path, open.range().start(), (int) open.range().length());
     return counted(List.of(span), Response.ranged(open.range(), new FileBody(show, path, open)));
+  }
+
+  /** A file that is asked for as a whole gives no error if it is short, and only the site sees it. */
+  private OpenRange openAndInspect(Request request, String show, String path) throws IOException {
+    if (NEEDED_TO_PLAY.contains(lastName(path))) {
+      stored.checks().inspectBases(show, request.pathInt("segment"), 1);
+    }
+    return reader.open(path, ByteRange.asked(request));
   }
 
   private ByteBuffer fill(List<Span> spans, ByteBuffer buffer) throws IOException {

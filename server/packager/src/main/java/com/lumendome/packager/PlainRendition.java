@@ -1,36 +1,47 @@
 package com.lumendome.packager;
 
-import com.lumendome.host.files.AtomicFiles;
+import static com.lumendome.node.about.PlainAccess.SEGMENT_S;
+
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
-import com.lumendome.media.VideoCodec;
 import com.lumendome.origin.plain.PlainFolder;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.packager.encode.PlainOutput;
+import com.lumendome.packager.encode.PlainPicture;
 import com.lumendome.packager.encode.SoundTrack;
 import com.lumendome.packager.encode.UntiledCoding;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.packager.source.SourceVideo;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.apache.commons.io.IOUtils;
 
 /** Encodes a film without tiles, for players and CDNs that know only HLS. It has the left eye. */
 public final class PlainRendition {
-  /** The decoders of phones and televisions end here. */
-  private static final int MAX_WIDTH = 3_840;
+  /**
+   * Each keeps about two cores busy. At the full width and 30 frames a second, its decoded frames
+   * take 1.3 GB of the disk.
+   */
+  private static final int SEGMENTS_AT_ONCE =
+      Math.min(4, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
 
-  private static final int CRF = 24;
-
-  /** At that width. A narrower rung has less by its area, so each can be had on a slower link. */
-  private static final int MAX_KBPS = 14_000;
-
-  private static final int LEAST_MAX_KBPS = 300;
+  /** A segment's decoded frames, and what each rung makes of them. */
+  private record Encoding(int fromS, Path frames, List<Future<PlainPicture>> rungs) {}
 
   private final FilmFrames frames;
   private final SourceVideo video;
+  private final int top;
+  private final List<Integer> widths;
 
   /** Refuses a show that repeats its film, before any of it is encoded. */
   public PlainRendition(VideoShow show) {
@@ -40,57 +51,95 @@ public final class PlainRendition {
       throw new BadInputException(
           "--plain does not repeat a film, and this lasts " + video.seconds() + " s");
     }
+    top = Math.min(PlainPicture.MAX_WIDTH, frames.width());
+    widths = List.of(top / 2, top * 3 / 4, top);
   }
 
-  /** Puts it in the folder of the film's show, which has so many seconds. */
-  public void addTo(Path show, int seconds) throws IOException {
-    try (WorkFolder work = new WorkFolder(show.resolve("." + PlainFolder.NAME))) {
+  /** Gives it to a copy of the film's show, which has so many seconds. */
+  public void addTo(FolderStorage shows, String folder, int seconds) throws IOException {
+    String draft = folder + "/." + PlainFolder.NAME;
+    try (WorkFolder work = new WorkFolder(shows.path().resolve(draft));
+        PlainOutput output =
+            new PlainOutput(shows, draft, seconds, video.frameRate(), video.sound().isPresent())) {
       Folders.delete(work.path());
       Files.createDirectory(work.path());
-      PlainOutput output =
-          new PlainOutput(work.path(), seconds, video.frameRate(), video.sound().isPresent());
-      int top = Math.min(MAX_WIDTH, frames.width());
-      List<Integer> widths = List.of(top / 2, top * 3 / 4, top);
-      video.stamp().whileUnchanged(() -> encode(widths, output));
-      Path made = output.finish(widths);
-      Folders.delete(show.resolve(PlainFolder.NAME));
-      Files.move(made, show.resolve(PlainFolder.NAME), StandardCopyOption.ATOMIC_MOVE);
-      AtomicFiles.sync(show);
+      video.stamp().whileUnchanged(() -> encode(seconds, work.path(), output));
+      output.finishIn(new StoredCopy(shows, folder));
     } catch (Ffmpeg.Failure e) {
       throw new IOException("ffmpeg could not make the plain rendition: " + e.getMessage(), e);
     }
   }
 
   /** Returns the damage that it met, of which the encoding of the tiles has warned. */
-  private String encode(List<Integer> widths, PlainOutput output) throws IOException {
-    Path work = output.work();
-    int seconds = output.seconds();
-    Ffmpeg.Command ffmpeg = frames.open(work);
+  private String encode(int seconds, Path work, PlainOutput output) throws IOException {
     if (video.sound().isPresent()) {
       SoundTrack.writeAac(
           video, video.sound().get(), seconds, work.resolve(PlainOutput.SOUND_FILE));
-      ffmpeg.options("-i %s", PlainOutput.SOUND_FILE);
     }
-    StringBuilder graph =
-        new StringBuilder(
-            frames.filters(seconds) + ",crop=ih*2:ih:0:0,setsar=1,split=" + widths.size());
-    widths.forEach(width -> graph.append("[for%s]".formatted(width)));
-    widths.forEach(
-        width ->
-            graph.append(";[for%1$s]%2$s[at%1$s]".formatted(width, UntiledCoding.scale(width))));
-    ffmpeg.add("-filter_complex", graph.toString());
-    for (int width : widths) {
-      long kbps = Math.max(LEAST_MAX_KBPS, (long) MAX_KBPS * width * width / MAX_WIDTH / MAX_WIDTH);
-      ffmpeg
-          .options(
-              "-map [at%d] -t %d %s",
-              width, seconds, UntiledCoding.options(VideoCodec.H264, CRF, video.frameRate()))
-          .options("-sc_threshold 0 -maxrate %dk -bufsize %dk", kbps, 2 * kbps)
-          .options("-color_primaries bt709 -color_trc bt709 -colorspace bt709");
-      output.addRung(ffmpeg, width);
+    Ffmpeg.Command decoding =
+        frames
+            .open(work)
+            .add(
+                "-filter_complex",
+                "%s,crop=ih*2:ih:0:0,%s[frames]"
+                    .formatted(frames.filters(seconds), UntiledCoding.scale(top)))
+            .options("-map [frames] -pix_fmt yuv420p -fps_mode passthrough -f rawvideo pipe:1");
+    try (Ffmpeg decoder = decoding.start(work);
+        ExecutorService encoders = Executors.newCachedThreadPool()) {
+      Deque<Encoding> underWay = new ArrayDeque<>();
+      for (int fromS = 0; fromS < seconds || !underWay.isEmpty(); fromS += SEGMENT_S) {
+        if (fromS < seconds) {
+          int length = Math.min(SEGMENT_S, seconds - fromS);
+          underWay.add(begin(decoder, fromS, length, work, encoders));
+        }
+        if (fromS >= seconds || underWay.size() == SEGMENTS_AT_ONCE) {
+          deliver(underWay.remove(), output);
+        }
+      }
+      return decoder.finish();
     }
-    try (Ffmpeg run = ffmpeg.start(work)) {
-      return run.finish();
+  }
+
+  private Encoding begin(
+      Ffmpeg decoder, int fromS, int seconds, Path work, ExecutorService encoders)
+      throws IOException {
+    int rate = video.frameRate();
+    Path file = work.resolve("frames-" + fromS);
+    long bytes = (long) top * (top / 2) * 3 / 2 * rate * seconds;
+    try (OutputStream out = Files.newOutputStream(file)) {
+      if (IOUtils.copyLarge(decoder.output(), out, 0, bytes, new byte[1 << 16]) < bytes) {
+        throw new IOException("the film ended at second " + fromS + ": " + decoder.finish());
+      }
     }
+    String input =
+        "-f rawvideo -pixel_format yuv420p -video_size %sx%s -framerate %s -i %s"
+            .formatted(top, top / 2, rate, file.getFileName());
+    return new Encoding(
+        fromS,
+        file,
+        widths.stream()
+            .map(
+                width ->
+                    encoders.submit(
+                        () ->
+                            PlainPicture.encode(
+                                Ffmpeg.ffmpeg().options("%s", input),
+                                width,
+                                rate,
+                                fromS,
+                                seconds,
+                                work)))
+            .toList());
+  }
+
+  private void deliver(Encoding segment, PlainOutput output) throws IOException {
+    for (int rung = 0; rung < widths.size(); rung++) {
+      PlainPicture picture = PlainOutput.await(segment.rungs.get(rung));
+      if (segment.fromS == 0) {
+        output.begin(widths.get(rung), picture.init());
+      }
+      output.add(widths.get(rung), picture.fragment());
+    }
+    Files.delete(segment.frames);
   }
 }

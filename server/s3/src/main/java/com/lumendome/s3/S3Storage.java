@@ -132,6 +132,11 @@ public final class S3Storage implements ShowStorage, AutoCloseable {
   }
 
   @Override
+  public boolean hasShortBase(String folder, int segment) {
+    return false;
+  }
+
+  @Override
   public String stamp(String folder) {
     return "";
   }

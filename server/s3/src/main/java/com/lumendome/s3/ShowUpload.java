@@ -3,6 +3,7 @@ package com.lumendome.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.media.Manifest;
+import com.lumendome.origin.publishing.Attachments;
 import com.lumendome.origin.storage.CopyLabel;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.origin.storage.UnfinishedShow;
@@ -67,6 +68,8 @@ public record ShowUpload(
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
+    StoredCopy copy = new StoredCopy(store, folder);
+    new Attachments(source).copyTo(copy);
     if (stored.containsKey(key(StoredCopy.STAMP_FILE))) {
       store.delete(new Stored(key(StoredCopy.STAMP_FILE), null));
     }
@@ -82,7 +85,6 @@ public record ShowUpload(
     if (!store.tags(key("")).keySet().containsAll(files)) {
       throw new IOException("files of the show were deleted from " + store.name() + " meanwhile");
     }
-    StoredCopy copy = new StoredCopy(store, folder);
     CopyLabel label = CopyLabel.unrequested();
     for (FilmCoding film : source.films()) {
       copy.writeFilm(film, source.describe(manifest, label.date()).withoutTwin());

@@ -6,6 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Collections;
+import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.StoreSpec.Bucket;
 import com.lumendome.keys.Keys;
@@ -134,9 +138,30 @@ class ObjectStoreIT {
     assertThat(new StoredCopy(minio.storage, renamed).requireIntact(_ -> {}).manifest().title())
         .isEqualTo("renamed");
     for (String show : List.of(mixed, renamed)) {
-      assertThat(new PlainFolder(new StoredCopy(minio.storage, show)).hasEveryFile()).isTrue();
+      assertThat(new PlainFolder(new StoredCopy(minio.storage, show)).checked()).isPresent();
     }
     assertThat(lumen(0, "about", "renamed")).contains("every 4 s", "plain rendition: yes");
+
+    // The show returns from another tool's copy, and so moves to a new prefix.
+    Map<String, byte[]> backup = new HashMap<>();
+    for (String name : minio.storage.names(renamed)) {
+      List<String> inside = minio.storage.names(renamed + "/" + name);
+      for (String path : inside.isEmpty() ? List.of(name) : inside.stream().map(it -> name + "/" + it).toList()) {
+        backup.put(path, minio.storage.read(renamed + "/" + path));
+      }
+    }
+    lumen(0, "unpublish", renamed);
+    StoredCopy returned = new StoredCopy(minio.storage, renamed);
+    for (Map.Entry<String, byte[]> each : backup.entrySet()) {
+      if (!each.getKey().equals(StoredCopy.DATE_FILE)) {
+        returned.write(each.getKey(), each.getValue());
+      }
+    }
+    lumen(0, "publish", renamed, "--keep");
+    StoredCopy moved = new StoredCopy(minio.storage, Collections.max(minio.storage.foldersOf(renamed)));
+    assertThat(moved).isNotEqualTo(returned);
+    assertThat(new PlainFolder(moved).checked()).isPresent();
+    assertThat(new AboutFolder(moved).offer().thumbnails()).isNotNull();
   }
 
   @Test

@@ -208,6 +208,13 @@ class ConcertIT {
             fetch(rung.resolve("384-1.m4s")).headers().firstValue("location").orElseThrow());
     assertThat(fetch(signed).headers().firstValue("cache-control").orElseThrow())
         .startsWith("public");
+    assertThat(fetch(signed).headers().map()).containsKeys("date", "etag", "accept-ranges");
+    for (URI address : List.of(rung, signed)) {
+      HttpResponse<byte[]> preflight = send("OPTIONS", address);
+      assertThat(preflight.statusCode()).isEqualTo(200);
+      assertThat(preflight.headers().map())
+          .containsKeys("access-control-allow-origin", "access-control-allow-headers");
+    }
     assertThat(statusOf(signed.resolve("384-0.m4s")))
         .as("a signature is for one file")
         .isEqualTo(403);
@@ -380,6 +387,10 @@ class ConcertIT {
   }
 
   private static HttpResponse<byte[]> fetch(URI address) throws Exception {
+    return send("GET", address);
+  }
+
+  private static HttpResponse<byte[]> send(String method, URI address) throws Exception {
     KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
     store.load(null, null);
     store.setCertificateEntry("ca", new Keys(folder.resolve("keys")).authorities().getFirst());
@@ -389,7 +400,7 @@ class ConcertIT {
     tls.init(null, trust.getTrustManagers(), null);
     try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
       return client.send(
-          HttpRequest.newBuilder(address).build(), HttpResponse.BodyHandlers.ofByteArray());
+          HttpRequest.newBuilder(address).method(method, HttpRequest.BodyPublishers.noBody()).build(), HttpResponse.BodyHandlers.ofByteArray());
     }
   }
 }

@@ -17,6 +17,7 @@ import com.lumendome.media.VideoCodec;
 import com.lumendome.origin.about.AboutDraft;
 import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.origin.plain.PlainFolder;
+import com.lumendome.origin.publishing.Attachments;
 import com.lumendome.origin.publishing.EarlierEncoding;
 import com.lumendome.origin.publishing.LocalLeftovers;
 import com.lumendome.origin.publishing.Publisher;
@@ -215,9 +216,10 @@ public final class PublishCommand implements Callable<Integer> {
   }
 
   private void addPlain(FolderStorage shows, Copy show) throws IOException {
-    if (plain != null && !new PlainFolder(new StoredCopy(shows, show.folder())).hasEveryFile()) {
+    if (plain != null
+        && new PlainFolder(new StoredCopy(shows, show.folder())).checked().isEmpty()) {
       note("encoding the plain rendition");
-      plain.addTo(shows.path().resolve(show.folder()), show.seconds());
+      plain.addTo(shows, show.folder(), show.seconds());
     }
   }
 
@@ -275,9 +277,8 @@ public final class PublishCommand implements Callable<Integer> {
               ? shows
               : new FolderStorage(LocalLeftovers.uploadFolder(cluster));
       String work = (storage.isBucket() ? "" : copy.folder() + "/") + ".plain-" + copy.id();
-      if (rendition.addTo(stored, makers.getFirst().isRetitling(), shelf, work)) {
-        own.hasPlainRendition();
-      }
+      rendition.addTo(stored, makers.getFirst().isRetitling(), shelf, work);
+      own.hasPlainRendition();
     }
     publication.addThumbnails(stored, own);
     // Read again after the work, which may have waited for hours.
@@ -354,11 +355,8 @@ public final class PublishCommand implements Callable<Integer> {
       return new Publisher(shows, this::note).bringIn(source, _ -> {});
     }
     Manifest show = source.requireIntact(_ -> {}).manifest();
+    new Attachments(source).requireIntact();
     Copy copy = upload(source, show.id().toString(), show.segments(), store, publication, null);
-    if (source.storage() instanceof FolderStorage) {
-      new AboutFolder(source).copyTo(new AboutFolder(new StoredCopy(store, copy.folder())));
-      new PlainFolder(source).copyTo(new StoredCopy(store, copy.folder()));
-    }
     if (source.storage() instanceof FolderStorage incoming) {
       Folders.delete(incoming.path().resolve(source.folder()));
     }
@@ -459,9 +457,9 @@ public final class PublishCommand implements Callable<Integer> {
               publication,
               null);
       StoredCopy uploaded = new StoredCopy(store, copy.folder());
-      if (plain != null && !new PlainFolder(uploaded).hasEveryFile()) {
+      if (plain != null && new PlainFolder(uploaded).checked().isEmpty()) {
         addPlain(waiting, made);
-        new PlainFolder(new StoredCopy(waiting, made.folder())).copyTo(uploaded);
+        new Attachments(new StoredCopy(waiting, made.folder())).copyTo(uploaded);
       }
       Folders.delete(waiting.path().resolve(made.folder()));
       publication.commit(store, copy, notesOfFilm(copy));

@@ -56,14 +56,34 @@ public record AboutFolder(StoredCopy copy) {
     for (byte[] bytes : draft.files().values()) {
       add(bytes);
     }
-    if (!draft.about().equals(About.NONE)) {
-      write(OFFER, Json.write(draft.about().over(offer())));
-    }
+    addToOffer(draft.about());
   }
 
+  /** Whether its offer, if it has one, is sound, and so is every file that the offer names. */
+  public boolean isIntact() throws IOException {
+    About offer = offer();
+    for (String name : offer.files()) {
+      if (file(name).isEmpty()) {
+        return false;
+      }
+    }
+    return !offer.equals(About.NONE) || read(OFFER).isEmpty();
+  }
+
+  /** Gives the other the sound files that it lacks, and then adds to its offer. */
   public void copyTo(AboutFolder other) throws IOException {
     for (String name : names()) {
-      other.write(name, read(name).orElseThrow());
+      Optional<byte[]> bytes = file(name);
+      if (bytes.isPresent() && other.file(name).isEmpty()) {
+        other.write(name, bytes.get());
+      }
+    }
+    other.addToOffer(offer());
+  }
+
+  private void addToOffer(About more) throws IOException {
+    if (!more.equals(About.NONE)) {
+      write(OFFER, Json.write(more.over(offer())));
     }
   }
 

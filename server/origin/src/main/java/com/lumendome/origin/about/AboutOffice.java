@@ -26,6 +26,7 @@ import com.lumendome.transport.http.Response;
 import com.lumendome.transport.http.Turns;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -191,12 +192,20 @@ public final class AboutOffice {
     }
     List<StoredCopy> beside = shows.copiesBeside(show);
     boolean inBucket = inFolder(show, it -> it.copy().storage().isBucket());
+    List<String> lost = new ArrayList<>();
     // All origins share a bucket, so only another encoding can have what a show lacks there.
     for (String file : inBucket && beside.isEmpty() ? List.<String>of() : about.files()) {
       if (inFolder(show, it -> it.file(file).isEmpty())) {
         Optional<byte[]> near = inFolder(show, _ -> AboutFolder.find(file, beside));
-        store(show, near.isPresent() ? near.get() : AboutFetch.from(node, show, file));
+        try {
+          store(show, near.isPresent() ? near.get() : AboutFetch.from(node, show, file));
+        } catch (IOException | HttpError e) {
+          lost.add(Causes.describe(e));
+        }
       }
+    }
+    if (!lost.isEmpty()) {
+      throw new IOException(lost.getFirst());
     }
   }
 

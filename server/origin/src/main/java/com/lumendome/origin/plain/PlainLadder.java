@@ -1,33 +1,69 @@
 package com.lumendome.origin.plain;
 
 import com.lumendome.host.Json;
+import com.lumendome.media.BadInputException;
+import com.lumendome.media.Digest;
+import com.lumendome.media.Manifest;
 import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.about.PlainAccess;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a plain rendition: for each rung a file {@code WIDTH-init.mp4}, and {@code WIDTH-N.m4s}
  * for each segment, with the picture and the sound.
+ *
+ * @param sums by file. Release 0.7.0 wrote none
  */
-public record PlainLadder(int seconds, int frameRate, List<Rung> rungs) {
+public record PlainLadder(
+    int seconds, int frameRate, List<Rung> rungs, @Nullable Map<String, Sum> sums) {
   /** One encoding of the sphere, with its {@code codecs} as RFC 6381 names them. */
   public record Rung(int width, String codecs, long peakBps, long meanBps) {}
 
+  /** A file's length and digest. */
+  public record Sum(long bytes, String sha256) {
+    public static Sum of(byte[] file) {
+      return new Sum(file.length, Digest.of(file).toString());
+    }
+  }
+
   public PlainLadder {
     Json.requirePresent(rungs);
+    if (seconds < 1 || seconds > Manifest.MAX_SEGMENTS || rungs.isEmpty()) {
+      throw new BadInputException("a ladder has a length and rungs");
+    }
+    sums = sums == null ? null : new TreeMap<>(sums);
+    if (sums != null && !sums.keySet().equals(Set.copyOf(files(seconds, rungs)))) {
+      throw new BadInputException("a ladder has the sums of just its files");
+    }
+  }
+
+  PlainLadder with(@Nullable Map<String, Sum> others) {
+    return new PlainLadder(seconds, frameRate, rungs, others);
+  }
+
+  boolean allows(String file, Sum found) {
+    return sums == null || found.equals(sums.get(file));
   }
 
   public static String initFile(int width) {
     return width + "-init.mp4";
   }
 
-  public static String segmentFile(int width, Object number) {
+  public static String segmentFile(int width, int number) {
     return width + "-" + number + ".m4s";
   }
 
-  List<String> files(ShowRange range) {
-    List<Integer> segments = PlainAccess.segments(range, seconds);
+  List<String> files() {
+    return files(seconds, rungs);
+  }
+
+  private static List<String> files(int seconds, List<Rung> rungs) {
+    List<Integer> segments = PlainAccess.segments(ShowRange.WHOLE, seconds);
     return rungs.stream()
         .flatMap(
             rung ->

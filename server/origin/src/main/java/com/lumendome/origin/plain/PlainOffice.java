@@ -2,6 +2,8 @@ package com.lumendome.origin.plain;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.lumendome.keys.Ticket;
 import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.about.PlainAccess;
@@ -14,19 +16,20 @@ import com.lumendome.tickets.NodeAccess;
 import com.lumendome.tickets.TicketJudge;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.Access;
-import com.lumendome.transport.http.ByteRange;
 import com.lumendome.transport.http.ByteRoom;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.PacedLink;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import com.lumendome.transport.http.Routes;
+import io.netty.handler.codec.DateFormatter;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.Date;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -61,8 +64,9 @@ public final class PlainOffice {
   private final Semaphore judging =
       new Semaphore(Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2), true);
 
-  /** By folder. A rendition that is made again has the same files, so none goes stale. */
-  private final Map<String, PlainLadder> ladders = new ConcurrentHashMap<>();
+  /** By folder, and without their sums. A rendition that is made again may be another. */
+  private final Cache<String, PlainLadder> ladders =
+      Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(1)).build();
 
   public PlainOffice(NodeAccess access, ShowList shows, StorageThreads threads, PacedLink link) {
     this.access = access;
@@ -71,16 +75,28 @@ public final class PlainOffice {
   }
 
   public void addTo(Routes routes) {
-    routes
-        .get(PlainAccess.PATH + "/{ticket}/{camera}/{file}", Access.PUBLIC, forPages(this::direct))
-        .get(
-            MEDIA_PATH + "/{show}/{key}/{until}/{signature}/{file}",
-            Access.PUBLIC,
-            forPages(this::media));
+    Map<String, Routes.Handler> handlers =
+        Map.of(
+            PlainAccess.PATH + "/{ticket}/{camera}/{file}", this::direct,
+            MEDIA_PATH + "/{show}/{key}/{until}/{signature}/{file}", this::media);
+    handlers.forEach(
+        (path, handler) ->
+            routes
+                .get(path, Access.PUBLIC, forPages(handler))
+                .options(path, Access.PUBLIC, forPages(PlainOffice::preflight)));
+  }
+
+  /** A browser asks this before it lets a player add a header of its own. */
+  private static Response preflight(Request request) {
+    return Response.text("any page may read this")
+        .withHeader("access-control-allow-methods", "GET, HEAD")
+        // The star does not stand for this one.
+        .withHeader("access-control-allow-headers", "*, authorization")
+        .withHeader("access-control-max-age", String.valueOf(2 * WINDOW_S));
   }
 
   /** Pages of any origin may read every answer, and no cache keeps one that does not say so. */
-  private static Routes.Handler forPages(Routes.Handler handler) {
+  private Routes.Handler forPages(Routes.Handler handler) {
     return request -> {
       Response response;
       try {
@@ -90,6 +106,8 @@ public final class PlainOffice {
       }
       return response
           .withHeader("access-control-allow-origin", "*")
+          .withHeader("access-control-expose-headers", "*")
+          .withHeader("date", DateFormatter.format(Date.from(access.now())))
           .withHeader(
               "cache-control", response.headers().getOrDefault("cache-control", "no-store"));
     };
@@ -170,12 +188,7 @@ public final class PlainOffice {
     if (leftS <= 0 || !MessageDigest.isEqual(right, request.path("signature").getBytes(UTF_8))) {
       throw new HttpError(403, "this path has expired, or was never signed");
     }
-    PlainFolder folder = folderOf(show);
-    Response answer =
-        sender.send(
-            request,
-            show,
-            () -> folder.copy().storage().open(folder.pathOf(file), ByteRange.asked(request)));
+    Response answer = sender.send(request, folderOf(show), file);
     return answer.status() == 503
         ? answer
         : answer.withHeader("cache-control", "public, immutable, max-age=" + leftS);
@@ -205,12 +218,13 @@ public final class PlainOffice {
       throw new HttpError(404, "the show has no plain rendition");
     }
     PlainFolder folder = folderOf(show);
-    PlainLadder ladder = ladders.get(folder.copy().folder());
+    PlainLadder ladder = ladders.getIfPresent(folder.copy().folder());
     if (ladder == null) {
       ladder =
           sender
               .read(request, show, folder::ladder)
-              .orElseThrow(() -> new HttpError(503, "this origin lacks the plain rendition"));
+              .orElseThrow(() -> new HttpError(503, "this origin lacks the plain rendition"))
+              .with(null);
       ladders.put(folder.copy().folder(), ladder);
     }
     return ladder;

@@ -16,7 +16,6 @@ import com.lumendome.origin.storage.CopyLabel;
 import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.LatestPublish;
-import com.lumendome.origin.storage.SegmentFiles;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.origin.storage.StorageThreads;
 import com.lumendome.origin.storage.StoredCopy;
@@ -29,6 +28,7 @@ import com.lumendome.state.catalogue.ShowEntry;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -40,6 +40,7 @@ import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Puts shows in a folder. A show is built in a hidden folder and renamed into place once it is all
@@ -149,6 +150,7 @@ public final class Publisher {
     return locked(
         () -> {
           Catalog catalog = copy.requireIntact(progress);
+          new Attachments(copy).requireIntact();
           ShowFolder source =
               new ShowFolder(((FolderStorage) copy.storage()).path().resolve(copy.folder()));
           CopyLabel label = CopyLabel.unrequested();
@@ -156,16 +158,24 @@ public final class Publisher {
             relabel(copy, label);
             return copy.describe(catalog.manifest(), label.date());
           }
-          EachSegment.map(
-              catalog.manifest().segments(),
-              _ -> {},
-              segment -> new SegmentFiles(source, segment).sync());
-          AtomicFiles.sync(source.catalog());
-          AtomicFiles.sync(source.manifest());
+          syncAll(source.path());
           putInPlace(source, catalog, label);
           Folders.delete(source.path());
           return stored(catalog, label);
         });
+  }
+
+  private static void syncAll(Path folder) throws IOException {
+    try (Stream<Path> walk = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      List<Path> all = walk.filter(Files::exists).toList();
+      EachSegment.map(
+          all.size(),
+          _ -> {},
+          it -> {
+            AtomicFiles.sync(all.get(it));
+            return it;
+          });
+    }
   }
 
   private ShowFolder placeOf(Catalog catalog) throws IOException {

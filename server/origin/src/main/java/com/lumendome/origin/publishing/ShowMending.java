@@ -5,6 +5,7 @@ import com.lumendome.host.files.Folders;
 import com.lumendome.media.Catalog;
 import com.lumendome.media.Grid;
 import com.lumendome.origin.storage.EachSegment;
+import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.SegmentFiles;
 import com.lumendome.origin.storage.ShowFolder;
 import com.lumendome.origin.storage.StoredCopy;
@@ -30,6 +31,7 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
           }
           return intact;
         });
+    new Attachments(copyIn(sound)).copyTo(copyIn(show));
     swap(sound.catalog(), show.catalog());
 
     if (Files.exists(sound.recipe())) {
@@ -61,6 +63,12 @@ record ShowMending(ShowFolder show, ShowFolder sound, Catalog catalog) {
     }
     swap(sound.index(segment), show.index(segment));
     AtomicFiles.sync(show.segment(segment));
+  }
+
+  private static StoredCopy copyIn(ShowFolder folder) {
+    return new StoredCopy(
+        new FolderStorage(AtomicFiles.folderOf(folder.path())),
+        String.valueOf(folder.path().getFileName()));
   }
 
   /** Copies first, since the show may be a link to another disk. */

@@ -3,6 +3,9 @@ package com.lumendome.origin.storage;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.TOP_LEVEL;
 
+import java.util.SequencedSet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
@@ -36,6 +39,9 @@ public final class FolderChecks {
   private final Map<String, Gap> gaps = new ConcurrentHashMap<>();
   private final Map<String, Integer> suspects = new ConcurrentHashMap<>();
 
+  /** The ids of shows that were sold since their last look, the earliest first. Guarded by itself. */
+  private final SequencedSet<String> sold = new LinkedHashSet<>();
+
   FolderChecks(ShowStorage storage, CheckedFolders checked) {
     this.storage = storage;
     this.checked = checked;
@@ -58,6 +64,28 @@ public final class FolderChecks {
       newGap(folder, from, count).ifPresent(segment -> suspect(folder, segment));
     } catch (NoSuchFileException | BadInputException inManifestOrCatalog) {
       suspect(folder, from);
+    }
+  }
+
+  /** The same, but quickly, and only in what a show cannot play without. */
+  public void inspectBases(String folder, int from, int count) throws IOException {
+    for (int segment = from; segment < from + count; segment++) {
+      if (storage.hasShortBase(folder, segment)) {
+        suspect(folder, segment);
+        return;
+      }
+    }
+  }
+
+  void noteSale(String id) {
+    synchronized (sold) {
+      sold.add(id);
+    }
+  }
+
+  Optional<String> takeSold() {
+    synchronized (sold) {
+      return sold.isEmpty() ? Optional.empty() : Optional.of(sold.removeFirst());
     }
   }
 

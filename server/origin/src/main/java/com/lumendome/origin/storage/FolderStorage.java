@@ -1,5 +1,6 @@
 package com.lumendome.origin.storage;
 
+import com.lumendome.media.Grid;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
@@ -136,6 +137,22 @@ public record FolderStorage(Path path) implements ShowStorage {
       }
     }
     return OptionalInt.empty();
+  }
+
+  @Override
+  public boolean hasShortBase(String folder, int segment) throws IOException {
+    ShowFolder show = new ShowFolder(path.resolve(folder));
+    try (FileChannel index = FileChannel.open(show.index(segment))) {
+      if (index.size() != SegmentIndex.BYTES) {
+        return true;
+      }
+      ByteBuffer start = ByteBuffer.allocate(SegmentIndex.LEVEL_BYTES);
+      read(index, new Span(folder, 0, start.capacity()), start);
+      return Files.size(show.pack(segment, Grid.BASE_LEVEL)) != SegmentIndex.baseBytes(start);
+    } catch (NoSuchFileException e) {
+      checkLinks(Path.of(e.getFile()));
+      return true;
+    }
   }
 
   @Override

@@ -40,6 +40,8 @@ public final class ShowList {
       checkUnread(idOrTitle);
     } else if (!stored.holds(found.get())) {
       throw lack(found.get(), idOrTitle);
+    } else {
+      stored.checks().noteSale(found.get().id());
     }
     return found;
   }

@@ -53,6 +53,9 @@ public interface ShowStorage extends ShowReader {
    */
   OptionalInt shortSegment(String folder, int from, int count, int topLevel) throws IOException;
 
+  /** The same for only the base layer and index of one segment, which is many times quicker. */
+  boolean hasShortBase(String folder, int segment) throws IOException;
+
   /** One line, which changes if the folder is replaced, or gains or loses a segment. */
   String stamp(String folder) throws IOException;
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.lumendome.node.Node;
 import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.files.Folders;
@@ -278,8 +279,7 @@ class HeldCopiesTest {
           OriginRig.watched(
               rig.shows,
               (call, arguments) -> {
-                if (call.equals("shortSegment")
-                    && arguments.contains(FolderPatrol.SEGMENTS_A_STEP)) {
+                if (isPatrol(call, arguments)) {
                   throw new HttpError(503, "the patrol is held up");
                 }
               }));
@@ -291,6 +291,58 @@ class HeldCopiesTest {
           .isInstanceOf(HttpError.class);
 
       assertThat(rig.origins.shows()).isEmpty();
+    }
+  }
+
+  /** The quick walk begins at segment 0, and a failure ends it. */
+  private static boolean isPatrol(String call, List<Object> arguments) {
+    return (call.equals("shortSegment") && arguments.contains(FolderPatrol.SEGMENTS_A_STEP))
+        || (call.equals("hasShortBase") && arguments.contains(0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1/0.pack", "1/index"})
+  void norDoesAReadOfAWholeFileThatIsShort(String file) throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = OriginRig.publish(rig.shows, "encore", 1);
+      rig.start(
+          "origin1",
+          OriginRig.watched(
+              rig.shows,
+              (call, arguments) -> {
+                if (isPatrol(call, arguments)) {
+                  throw new HttpError(503, "the patrol is held up");
+                }
+              }));
+      Node other = rig.start("origin2");
+      rig.sell("origin1", "encore");
+      Files.write(rig.shows.resolve(id + "/" + file), new byte[10]);
+
+      String path = OriginServer.SHOWS_PATH + "/" + id + "/" + file;
+      other.client().get("origin1", path, 30_000).join();
+
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") != null);
+    }
+  }
+
+  @Test
+  void aShortBaseLayerDoesNotWaitForTheSlowWalk() throws IOException {
+    try (OriginRig rig = new OriginRig(folder)) {
+      String id = new Publisher(rig.shows).publish("encore", 1, 300, 0.001, _ -> {}).id().toString();
+      rig.start(
+          "origin1",
+          OriginRig.watched(
+              rig.shows,
+              (call, arguments) -> {
+                if (call.equals("shortSegment") && isPatrol(call, arguments)) {
+                  throw new HttpError(503, "the slow walk is held up");
+                }
+              }));
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") == null);
+
+      Files.write(rig.shows.resolve(id + "/299/0.pack"), new byte[10]);
+
+      await().atMost(OriginRig.WAIT).until(() -> rig.refusal("origin1", "encore") != null);
     }
   }
 

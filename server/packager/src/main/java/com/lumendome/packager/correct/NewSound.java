@@ -55,10 +55,13 @@ public record NewSound(
             "it must have one sound track, and has " + facts.path("streams").size());
       }
       JsonNode stream = facts.path("streams").path(0);
+      String container = facts.path("format").path("format_name").asString("");
+      // Release 0.7.0 timed it otherwise, and what that made is not to pass for this.
+      String timing = container.equals("mpegts") ? " in step" : "";
       SourceSound sound =
           SourceSound.of(
               List.of(stream),
-              facts.path("format").path("format_name").asString(""),
+              container,
               Mp4Tags.of(file, Tracks.index(stream)),
               SphereTurn.NONE.axes(),
               told);
@@ -67,7 +70,7 @@ public record NewSound(
           file,
           sound,
           rates,
-          FileStamp.digest(sound.mixes() + " " + rates.soundKbps(), List.of(file)),
+          FileStamp.digest(sound.mixes() + " " + rates.soundKbps() + timing, List.of(file)),
           List.of());
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException(
@@ -99,6 +102,8 @@ public record NewSound(
               VideoFormat.SAMPLE_RATE,
               SourceSound.FILL_GAPS)
           .options("-t %d %s %s", mostSeconds(seconds) + 2, SoundEdit.RAW, samples.getFileName())
+          // A transport stream's time counts from the earliest stream in use, as for its picture.
+          .options("-map 0:V:0? -map 0:a -c copy -t %d -f null -", mostSeconds(seconds) + 2)
           .run(work);
     } catch (Ffmpeg.Failure e) {
       throw new BadInputException(file + ": its sound cannot be decoded: " + e.getMessage(), e);

@@ -1,13 +1,16 @@
 package com.lumendome.packager.correct;
 
+import static com.lumendome.node.about.PlainAccess.SEGMENT_S;
+
 import com.lumendome.host.files.Folders;
-import com.lumendome.node.about.PlainAccess;
+import com.lumendome.media.BadInputException;
 import com.lumendome.origin.plain.PlainFolder;
 import com.lumendome.origin.plain.PlainLadder;
 import com.lumendome.origin.storage.EachSegment;
 import com.lumendome.origin.storage.FolderStorage;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.packager.encode.PlainOutput;
+import com.lumendome.packager.encode.PlainPicture;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import java.io.BufferedOutputStream;
@@ -16,7 +19,9 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Gives a corrected show its source's plain rendition: the same pictures, with its own sound. */
 public final class PlainCorrection {
@@ -27,69 +32,90 @@ public final class PlainCorrection {
   private final PlainLadder ladder;
   private final Cut cut;
 
+  /** Less than the show's only if release 0.7.0 has cut the source's rendition short. */
+  private final int seconds;
+
   /** It refuses what it could not do, before the show itself is corrected. */
   public PlainCorrection(StoredCopy show, Cut cut) throws IOException {
-    source = new PlainFolder(show);
-    if (!source.hasEveryFile()) {
-      throw new IOException(
-          show.storage().name()
-              + " lacks files of the show's plain rendition; publish its film with --plain first");
-    }
-    ladder = source.ladder().orElseThrow();
+    cut.requireSegmentsOf(SEGMENT_S);
     this.cut = cut;
-    cut.requireSegmentsOf(PlainAccess.SEGMENT_S);
+    source = new PlainFolder(show);
+    ladder =
+        source
+            .checked()
+            .filter(it -> cut.sourceOf(0) < it.seconds())
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        show.storage().name()
+                            + " lacks files of the show's plain rendition, or they are damaged; publish its film with --plain first"));
+    int sourceSeconds = ladder.seconds();
+    seconds =
+        (int)
+            IntStream.range(0, cut.seconds())
+                .filter(it -> cut.sourceOf(it) < sourceSeconds)
+                .count();
   }
 
   /**
-   * Returns false if the cut leaves less than a segment.
-   *
    * @param work a folder to make and delete, which is best in the same storage
    */
-  public boolean addTo(StoredCopy corrected, boolean retitled, FolderStorage shelf, String work)
+  public void addTo(StoredCopy corrected, boolean retitled, FolderStorage shelf, String work)
       throws IOException {
-    if (retitled || new PlainFolder(corrected).hasEveryFile()) {
-      return source.copyTo(corrected);
+    if (new PlainFolder(corrected).checked().filter(it -> it.seconds() == seconds).isPresent()) {
+      return;
     }
-    int seconds = seconds();
-    if (seconds == 0) {
-      return false;
+    if (retitled) {
+      source.copyTo(corrected, ladder);
+      return;
     }
     SourceShow show = SourceShow.of(corrected);
-    try (WorkFolder folder = new WorkFolder(shelf.path().resolve(work))) {
+    boolean sound = show.video().sound();
+    try (WorkFolder folder = new WorkFolder(shelf.path().resolve(work));
+        PlainOutput output = new PlainOutput(shelf, work, seconds, ladder.frameRate(), sound)) {
       Folders.delete(folder.path());
       Files.createDirectories(folder.path());
-      PlainOutput output =
-          new PlainOutput(folder.path(), seconds, ladder.frameRate(), show.video().sound());
-      if (output.sound()) {
-        writeSound(show, output);
+      if (sound) {
+        writeSound(show, folder.path());
       }
-      List<Integer> widths = ladder.rungs().stream().map(PlainLadder.Rung::width).toList();
-      EachSegment.map(widths.size(), _ -> {}, rung -> remux(widths.get(rung), output));
-      output.finish(widths);
-      return new PlainFolder(new StoredCopy(shelf, work)).copyTo(corrected);
+      for (PlainLadder.Rung rung : ladder.rungs()) {
+        byte[] init = source.read(PlainLadder.initFile(rung.width()), ladder);
+        output.begin(rung.width(), init);
+        for (int second = 0; second < seconds; second += SEGMENT_S) {
+          output.add(rung.width(), picture(rung.width(), init, second, folder.path()));
+        }
+      }
+      output.finishIn(corrected);
     }
   }
 
-  /** A segment of the source is kept whole or not at all, so a cut end may lose up to 3 s. */
-  private int seconds() {
-    int seconds = 0;
-    while (seconds < cut.seconds()) {
-      int length = Math.min(PlainAccess.SEGMENT_S, ladder.seconds() - cut.sourceOf(seconds));
-      if (length <= 0 || seconds + length > cut.seconds()) {
-        break;
-      }
-      seconds += length;
+  /** Frames refer to later ones, so a segment in which the show ends is encoded again. */
+  private byte[] picture(int width, byte[] init, int second, Path work) throws IOException {
+    int fromS = cut.sourceOf(second);
+    byte[] whole = source.read(PlainLadder.segmentFile(width, fromS / SEGMENT_S), ladder);
+    int keptS = seconds - second;
+    if (keptS >= Math.min(SEGMENT_S, ladder.seconds() - fromS)) {
+      return whole;
     }
-    return seconds;
+    Files.write(Files.write(work.resolve("end.mp4"), init), whole, StandardOpenOption.APPEND);
+    PlainPicture end =
+        PlainPicture.encode(
+            Ffmpeg.ffmpeg().options("-i end.mp4"), width, ladder.frameRate(), fromS, keptS, work);
+    if (!end.follows(init)) {
+      throw new BadInputException(
+          "this machine encodes the show's plain rendition differently, so its end can be cut only at a multiple of %d s"
+              .formatted(SEGMENT_S));
+    }
+    return end.fragment();
   }
 
-  private static void writeSound(SourceShow show, PlainOutput output) throws IOException {
-    Path opus = output.work().resolve("sound.ogg");
+  private void writeSound(SourceShow show, Path work) throws IOException {
+    Path opus = work.resolve("sound.ogg");
     try (OutputStream file = new BufferedOutputStream(Files.newOutputStream(opus))) {
       OggOpus ogg = new OggOpus(file);
-      for (int from = 0; from < output.seconds(); from += READ_AT_ONCE) {
+      for (int from = 0; from < seconds; from += READ_AT_ONCE) {
         int first = from;
-        int count = Math.min(READ_AT_ONCE, output.seconds() - first);
+        int count = Math.min(READ_AT_ONCE, seconds - first);
         for (List<ByteBuffer> packets :
             EachSegment.map(count, _ -> {}, it -> show.packets(first + it, 0))) {
           ogg.add(packets);
@@ -98,31 +124,6 @@ public final class PlainCorrection {
     }
     Ffmpeg.ffmpeg()
         .options("-i sound.ogg %s %s", PlainOutput.SOUND_OPTIONS, PlainOutput.SOUND_FILE)
-        .run(output.work());
-  }
-
-  /** The frames are numbered anew, which closes the gaps of a cut. */
-  private boolean remux(int width, PlainOutput output) throws IOException {
-    Ffmpeg.Command ffmpeg = Ffmpeg.ffmpeg().options("-f mp4 -i pipe:0");
-    if (output.sound()) {
-      ffmpeg.options("-i %s", PlainOutput.SOUND_FILE);
-    }
-    String stored = "N*DURATION-(STARTPTS-STARTDTS)";
-    ffmpeg.options(
-        "-map 0:v -c:v copy -bsf:v setts=dts=%s:pts=%s+PTS-DTS -max_interleave_delta 0",
-        stored, stored);
-    output.addRung(ffmpeg, width);
-    try (Ffmpeg run = ffmpeg.start(output.work())) {
-      try (OutputStream fragments = run.input()) {
-        fragments.write(source.read(PlainLadder.initFile(width)));
-        for (int second = 0; second < output.seconds(); second += PlainAccess.SEGMENT_S) {
-          fragments.write(
-              source.read(
-                  PlainLadder.segmentFile(width, cut.sourceOf(second) / PlainAccess.SEGMENT_S)));
-        }
-      }
-      run.finishCleanly();
-    }
-    return true;
+        .run(work);
   }
 }

@@ -62,6 +62,10 @@ public final class Routes {
     return add("POST", path, access, handler, Runnable::run);
   }
 
+  public Routes options(String path, Access access, Handler handler) {
+    return add("OPTIONS", path, access, handler);
+  }
+
   public Routes delete(String path, Access access, Handler handler) {
     return add("DELETE", path, access, handler);
   }
@@ -79,7 +83,8 @@ public final class Routes {
         if (route.method().equals(method.equals("HEAD") ? "GET" : method)) {
           return route.match(given);
         }
-        refusal = new HttpError(405, "this path takes " + route.method());
+        refusal =
+            refusal != null ? refusal : new HttpError(405, "this path takes " + route.method());
       }
     }
     throw refusal != null ? refusal : new HttpError(404, "no such path");
