@@ -6,7 +6,7 @@
 
 **Cause.** The check of a copy, `ShowMending` and `ShowUpload` each knew only tiles. One caller copied the rest, and only from a folder.
 
-**Fix.** `Attachments` checks and copies both, between any two storages, and all three call it. A copy that lacks what its `about/published.json` offers is refused. Every file of a copy is synced before it is moved into place.
+**Fix.** `Attachments` checks and copies both, between any two storages, and all three call it. A copy that lacks what its `about/published.json` offers, or has part of a rendition, is refused. Every file of a copy is synced before it is moved into place.
 
 **Cost.** `--keep` reads those files too.
 

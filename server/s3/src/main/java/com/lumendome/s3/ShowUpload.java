@@ -69,7 +69,9 @@ public record ShowUpload(
       throw e.getCause();
     }
     StoredCopy copy = new StoredCopy(store, folder);
-    new Attachments(source).copyTo(copy);
+    if (!new Attachments(source).copyTo(copy)) {
+      throw new IOException("files of the show's plain rendition were lost meanwhile");
+    }
     if (stored.containsKey(key(StoredCopy.STAMP_FILE))) {
       store.delete(new Stored(key(StoredCopy.STAMP_FILE), null));
     }

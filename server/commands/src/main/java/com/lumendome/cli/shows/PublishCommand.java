@@ -210,6 +210,12 @@ public final class PublishCommand implements Callable<Integer> {
       }
     }
     addPlain(shows, copy);
+    // Origins may serve any of the show's folders.
+    for (String other : StoredCopy.among(shows.names(""))) {
+      if (plain != null && other.startsWith(copy.id())) {
+        new Attachments(new StoredCopy(shows, copy.folder())).copyTo(new StoredCopy(shows, other));
+      }
+    }
     publication.commit(shows, copy, notesOfFilm(copy));
     mendEarlierEncodings(maker, copy, shows, shows.path(), publication);
     return copy;

@@ -13,35 +13,43 @@ import java.util.Optional;
  * Whoever checks, copies or mends a show's tiles does the same to these, in a folder or a bucket.
  */
 public record Attachments(StoredCopy copy) {
-  /** Reads every byte, and throws {@link BadInputException} unless it has all that it offers. */
+  /** Reads every byte, and throws {@link BadInputException} unless each is there and right. */
   public void requireIntact() throws IOException {
-    AboutFolder notes = new AboutFolder(copy);
-    if (!notes.isIntact()) {
+    if (!new AboutFolder(copy).isIntact()) {
       throw damaged("notes, in 'about', are");
     }
-    if (notes.offer().plain() && new PlainFolder(copy).checked().isEmpty()) {
+    if (shouldHaveRendition() && new PlainFolder(copy).checked().isEmpty()) {
       throw damaged("plain rendition is");
     }
   }
 
-  /** Gives another copy whatever is sound here, and missing or damaged there. */
-  public void copyTo(StoredCopy other) throws IOException {
+  /**
+   * Gives another copy whatever is sound here, and missing or damaged there.
+   *
+   * @return false if that leaves it without a rendition which this one offers
+   */
+  public boolean copyTo(StoredCopy other) throws IOException {
     if (other.equals(copy)) {
-      return;
+      return true;
     }
     AboutFolder notes = new AboutFolder(copy);
-    PlainFolder rendition = new PlainFolder(copy);
-    boolean offered = notes.offer().plain();
-    if ((offered || rendition.ladder().isPresent()) && new PlainFolder(other).checked().isEmpty()) {
-      Optional<PlainLadder> sound = rendition.checked();
-      if (sound.isPresent()) {
-        rendition.copyTo(other, sound.get());
-      } else if (offered) {
-        throw damaged("plain rendition is");
+    boolean lacksOffered = false;
+    if (shouldHaveRendition() && new PlainFolder(other).checked().isEmpty()) {
+      PlainFolder rendition = new PlainFolder(copy);
+      lacksOffered = notes.offer().plain();
+      for (PlainLadder sound : rendition.checked().stream().toList()) {
+        rendition.copyTo(other, sound);
+        lacksOffered = false;
       }
     }
     // Last, since they offer the rendition.
     notes.copyTo(new AboutFolder(other));
+    return !lacksOffered;
+  }
+
+  private boolean shouldHaveRendition() throws IOException {
+    return new AboutFolder(copy).offer().plain()
+        || !copy.storage().names(copy.folder() + "/" + PlainFolder.NAME).isEmpty();
   }
 
   private static BadInputException damaged(String what) {

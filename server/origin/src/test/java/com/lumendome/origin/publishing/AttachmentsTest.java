@@ -82,6 +82,15 @@ class AttachmentsTest {
   }
 
   @Test
+  void aCopyThatBrokeOffInItsRenditionIsRefusedThoughItsNotesHaveNotCome() throws IOException {
+    Path arriving = copyIn();
+    Folders.delete(arriving.resolve("about"));
+    Files.delete(arriving.resolve("plain/ladder.json"));
+
+    assertThatThrownBy(() -> keep(arriving)).hasMessageContaining("plain rendition");
+  }
+
+  @Test
   void aRenditionWithoutSumsIsWholeOnlyToItsLastByteAndGetsThemWhenItIsCopied() throws IOException {
     OriginRig.publish(shows, "encore", 1);
     TestRendition.write(new StoredCopy(new FolderStorage(folder.resolve("studio")), id), random, false);
