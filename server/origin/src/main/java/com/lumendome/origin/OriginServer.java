@@ -336,7 +336,9 @@ public final class OriginServer {
     return counted(List.of(span), Response.ranged(open.range(), new FileBody(show, path, open)));
   }
 
-  /** A file that is asked for as a whole gives no error if it is short, and only the site sees it. */
+  /**
+   * A file that is asked for as a whole gives no error if it is short, and only the site sees it.
+   */
   private OpenRange openAndInspect(Request request, String show, String path) throws IOException {
     if (NEEDED_TO_PLAY.contains(lastName(path))) {
       stored.checks().inspectBases(show, request.pathInt("segment"), 1);

@@ -6,16 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Collections;
-import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.config.ClusterFile;
 import com.lumendome.config.StoreSpec.Bucket;
 import com.lumendome.keys.Keys;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.lab.run.os.LocalNginx;
 import com.lumendome.media.Pose;
+import com.lumendome.origin.about.AboutFolder;
 import com.lumendome.origin.plain.PlainFolder;
 import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.player.headset.HeadsetPlayer;
@@ -34,8 +31,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -146,7 +146,8 @@ class ObjectStoreIT {
     Map<String, byte[]> backup = new HashMap<>();
     for (String name : minio.storage.names(renamed)) {
       List<String> inside = minio.storage.names(renamed + "/" + name);
-      for (String path : inside.isEmpty() ? List.of(name) : inside.stream().map(it -> name + "/" + it).toList()) {
+      for (String path :
+          inside.isEmpty() ? List.of(name) : inside.stream().map(it -> name + "/" + it).toList()) {
         backup.put(path, minio.storage.read(renamed + "/" + path));
       }
     }
@@ -158,7 +159,8 @@ class ObjectStoreIT {
       }
     }
     lumen(0, "publish", renamed, "--keep");
-    StoredCopy moved = new StoredCopy(minio.storage, Collections.max(minio.storage.foldersOf(renamed)));
+    StoredCopy moved =
+        new StoredCopy(minio.storage, Collections.max(minio.storage.foldersOf(renamed)));
     assertThat(moved).isNotEqualTo(returned);
     assertThat(new PlainFolder(moved).checked()).isPresent();
     assertThat(new AboutFolder(moved).offer().thumbnails()).isNotNull();

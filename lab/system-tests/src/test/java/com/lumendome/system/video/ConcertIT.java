@@ -400,7 +400,10 @@ class ConcertIT {
     tls.init(null, trust.getTrustManagers(), null);
     try (HttpClient client = HttpClient.newBuilder().sslContext(tls).build()) {
       return client.send(
-          HttpRequest.newBuilder(address).method(method, HttpRequest.BodyPublishers.noBody()).build(), HttpResponse.BodyHandlers.ofByteArray());
+          HttpRequest.newBuilder(address)
+              .method(method, HttpRequest.BodyPublishers.noBody())
+              .build(),
+          HttpResponse.BodyHandlers.ofByteArray());
     }
   }
 }

@@ -6,7 +6,6 @@ import com.lumendome.origin.plain.PlainFolder;
 import com.lumendome.origin.plain.PlainLadder;
 import com.lumendome.origin.storage.StoredCopy;
 import java.io.IOException;
-import java.util.Optional;
 
 /**
  * What a copy of a show has besides its tiles: the files of its notes, and its plain rendition.

@@ -3,14 +3,14 @@ package com.lumendome.origin.storage;
 import static com.lumendome.media.Grid.BASE_LEVEL;
 import static com.lumendome.media.Grid.TOP_LEVEL;
 
-import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import java.util.Optional;
 import com.lumendome.media.BadInputException;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -39,7 +39,9 @@ public final class FolderChecks {
   private final Map<String, Gap> gaps = new ConcurrentHashMap<>();
   private final Map<String, Integer> suspects = new ConcurrentHashMap<>();
 
-  /** The ids of shows that were sold since their last look, the earliest first. Guarded by itself. */
+  /**
+   * The ids of shows that were sold since their last look, the earliest first. Guarded by itself.
+   */
   private final SequencedSet<String> sold = new LinkedHashSet<>();
 
   FolderChecks(ShowStorage storage, CheckedFolders checked) {

@@ -1,11 +1,11 @@
 package com.lumendome.origin.storage;
 
-import com.lumendome.media.Grid;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.lumendome.host.files.AtomicFiles;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Grid;
 import com.lumendome.media.SegmentIndex;
 import com.lumendome.origin.storage.ShowStorage.OpenRange;
 import com.lumendome.origin.storage.ShowStorage.Span;

@@ -5,38 +5,34 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.media.Digest;
-import com.lumendome.origin.storage.FolderStorage;
-import com.lumendome.origin.storage.ShowStorage;
-import com.lumendome.origin.storage.StoredCopy;
-import io.netty.handler.codec.http.HttpHeaders;
-import java.io.FilterInputStream;
-import java.lang.reflect.Proxy;
-import java.nio.channels.ReadableByteChannel;
-import java.nio.file.Files;
-import java.util.Arrays;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import com.lumendome.config.Role;
+import com.lumendome.media.Digest;
 import com.lumendome.node.Node;
 import com.lumendome.origin.OriginRig;
+import com.lumendome.origin.storage.FolderStorage;
+import com.lumendome.origin.storage.ShowStorage;
 import com.lumendome.origin.storage.ShowStorage.OpenRange;
 import com.lumendome.origin.storage.StorageThreads;
+import com.lumendome.origin.storage.StoredCopy;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.ByteRange;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import com.lumendome.transport.http.Response;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
-import java.io.ByteArrayInputStream;
+import io.netty.handler.codec.http.HttpHeaders;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.Proxy;
 import java.nio.channels.Channels;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -44,11 +40,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PlainSenderTest {
   private static final Request.Caller GONE =
@@ -174,8 +173,7 @@ class PlainSenderTest {
   @Test
   void justSoManyFilesAreUnderWayAndFailuresTakeNoRoom() throws IOException {
     for (int i = 0; i < 3; i++) {
-      assertThatThrownBy(
-              () -> sender.send(from(GONE), rendition, SEGMENT))
+      assertThatThrownBy(() -> sender.send(from(GONE), rendition, SEGMENT))
           .hasMessageContaining("hung up");
     }
     List<Response> underWay = Stream.generate(this::send).limit(PlainSender.MOST_FILES).toList();

@@ -27,7 +27,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A show is copied in with {@code --keep}, with any damage to its notes or its rendition. */
 class AttachmentsTest {
-  private static final List<String> SMALL_FILES = List.of("plain/ladder.json", "about/published.json");
+  private static final List<String> SMALL_FILES =
+      List.of("plain/ladder.json", "about/published.json");
 
   @TempDir Path folder;
   private final Random random = new Random(1);
@@ -93,7 +94,8 @@ class AttachmentsTest {
   @Test
   void aRenditionWithoutSumsIsWholeOnlyToItsLastByteAndGetsThemWhenItIsCopied() throws IOException {
     OriginRig.publish(shows, "encore", 1);
-    TestRendition.write(new StoredCopy(new FolderStorage(folder.resolve("studio")), id), random, false);
+    TestRendition.write(
+        new StoredCopy(new FolderStorage(folder.resolve("studio")), id), random, false);
     for (String file : files) {
       Path arriving = copyIn();
       damage(arriving.resolve(file), 1);
@@ -110,7 +112,8 @@ class AttachmentsTest {
   private void assertIsTheStudios() {
     for (List<String> some : List.of(files, SMALL_FILES)) {
       some.forEach(
-          it -> assertThat(shows.resolve(id + "/" + it)).hasSameBinaryContentAs(studio.resolve(it)));
+          it ->
+              assertThat(shows.resolve(id + "/" + it)).hasSameBinaryContentAs(studio.resolve(it)));
     }
   }
 

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.lumendome.node.Node;
 import com.lumendome.control.Format;
 import com.lumendome.control.FormatGate;
 import com.lumendome.host.files.Folders;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.VideoCodec;
+import com.lumendome.node.Node;
 import com.lumendome.origin.OriginRig;
 import com.lumendome.origin.OriginServer;
 import com.lumendome.origin.publishing.Publisher;
@@ -328,7 +328,8 @@ class HeldCopiesTest {
   @Test
   void aShortBaseLayerDoesNotWaitForTheSlowWalk() throws IOException {
     try (OriginRig rig = new OriginRig(folder)) {
-      String id = new Publisher(rig.shows).publish("encore", 1, 300, 0.001, _ -> {}).id().toString();
+      String id =
+          new Publisher(rig.shows).publish("encore", 1, 300, 0.001, _ -> {}).id().toString();
       rig.start(
           "origin1",
           OriginRig.watched(

@@ -1,8 +1,8 @@
 package com.lumendome.edge.server.monitoring;
 
-import org.jspecify.annotations.Nullable;
 import com.lumendome.edge.cache.machine.port.HealthPort;
 import com.lumendome.transport.FailingParts;
+import org.jspecify.annotations.Nullable;
 
 /** Passes the cache's failing sources and disk to the node's readiness, status, metrics and log. */
 public final class CacheHealth implements HealthPort {
