@@ -10,4 +10,4 @@
 
 **Cost.** The H.264 show goes on sale only once the twin is made. The change is a new kind of entry, so `publish` waits for `upgrade finish`.
 
-**Test.** `RandomVersionsTest`.
+**Test.** `CorrectionsIT.aCorrectionThatBreaksOffAtItsTwinSellsNothingUntilItIsRepeated`, `RandomVersionsTest`.
