@@ -186,6 +186,7 @@ final class Occupancy implements Roster.Ledger {
     guestsBaseRate = 0;
     baseRate = counts.stream().mapToDouble(Count::baseRate).sum();
     long vacancies = places + freeAtSiblings - viewers;
+    long elsewhere = watch.ownPartOfSteadyPlaces();
     for (Count count : counts) {
       for (Session session : count.others) {
         AdmissionState place = session.place();
@@ -195,6 +196,7 @@ final class Occupancy implements Roster.Ledger {
               vacancies-- > 0 ? Ground.RESIDENT : groundOf(place.lateSites, nowhereElse),
               nowUs);
         }
+        place.hasPlaceElsewhere = place.ground == Ground.STRANDED && elsewhere-- > 0;
         place.unserved = isUnserved(session, place, nowUs);
         count(place, 1);
         grade(place);

@@ -46,8 +46,9 @@ record SteerableSession(Session session) implements Steerable {
   }
 
   @Override
-  public boolean isUnconfirmed() {
-    return session.place().ground == AdmissionState.Ground.UNCONFIRMED;
+  public boolean isPastCapacity() {
+    AdmissionState.Ground ground = session.place().ground;
+    return ground == AdmissionState.Ground.UNCONFIRMED || ground == AdmissionState.Ground.STRANDED;
   }
 
   @Override

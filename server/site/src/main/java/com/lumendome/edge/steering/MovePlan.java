@@ -199,10 +199,10 @@ final class MovePlan {
     return option.homeward() || hasShow ? margin : margin * NEW_SHOW_FACTOR;
   }
 
-  /** A sibling would take an unconfirmed viewer for one that has a place in the site. */
+  /** A sibling would take a viewer past the capacity for one that has a place in the site. */
   private boolean isOpen(Option option, Mover mover) {
     return option.route().hasRoom(option.homeward())
-        && !(mover.viewer().isUnconfirmed()
+        && !(mover.viewer().isPastCapacity()
             && census.siblings().contains(option.route().partner.id))
         && (mover.viewer().roams() || !option.needsRoaming())
         && !option.route().partner.id.equals(mover.history().avoided());

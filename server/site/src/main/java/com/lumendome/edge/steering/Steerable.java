@@ -18,8 +18,8 @@ public interface Steerable {
     return false;
   }
 
-  /** Whether it is here beyond the site's capacity, on its own word alone. */
-  default boolean isUnconfirmed() {
+  /** Whether it is here beyond the site's capacity, and not from a failover. */
+  default boolean isPastCapacity() {
     return false;
   }
 

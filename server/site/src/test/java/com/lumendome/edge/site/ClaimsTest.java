@@ -222,6 +222,48 @@ class ClaimsTest {
   }
 
   @Test
+  void theyAreSentOnAsFarAsANeighborHasHadPlacesForAWhile() {
+    report("s2", Condition.WELL, Room.DISPLACED, names("away", 12));
+    report("s3", Condition.WELL, Room.DISPLACED, List.of());
+    run(250);
+    List<Viewer> all = admitted("v", 30, LAST_RESORT);
+    report("s2", Condition.WELL, Room.NEWCOMERS, names("away", 12));
+    run(4_750);
+    assertThat(askedToLeave(all)).isEmpty();
+
+    run(1_000);
+    assertThat(askedToLeave(all)).hasSize(4).noneMatch(it -> it.session.place().baseOnly);
+    assertThat(askedToLeave(all.subList(0, 20))).isEmpty();
+
+    report("s2", Condition.WELL, Room.DISPLACED, names("away", 20));
+    run(750);
+    assertThat(askedToLeave(all)).isEmpty();
+  }
+
+  @Test
+  @KnownBug(journal = "machines-admit-past-capacity", failsWith = "viewers that may stay")
+  void theyAreSentOnToANeighborThatHasPlacesAndIsShortOfCpuNowAndThen() {
+    report("s2", Condition.WELL, Room.DISPLACED, List.of());
+    report("s3", Condition.WELL, Room.DISPLACED, names("near", 20));
+    run(250);
+    List<Viewer> all = admitted("v", 28, LAST_RESORT);
+    for (int blip = 0; blip < 4; blip++) {
+      report("s2", Condition.WELL, Room.DISPLACED, List.of());
+      run(250);
+      report("s2", Condition.WELL, Room.NEWCOMERS, List.of());
+      run(3_000);
+    }
+
+    assertThat(all.size() - askedToLeave(all).size())
+        .as("viewers that may stay")
+        .isLessThanOrEqualTo(24);
+  }
+
+  private static List<Viewer> askedToLeave(List<Viewer> viewers) {
+    return viewers.stream().filter(it -> it.got(Beat.class).getLast().leave()).toList();
+  }
+
+  @Test
   void viewersThatStayOnAfterTheirSiteIsWellAgainGiveWayToTheNextFailover() {
     admitted("v", 20, NEWCOMER);
     report("s2", Condition.DRAINING, Room.NOBODY, names("away", 100));

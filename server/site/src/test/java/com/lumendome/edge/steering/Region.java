@@ -67,7 +67,7 @@ final class Region {
     }
 
     @Override
-    public boolean isUnconfirmed() {
+    public boolean isPastCapacity() {
       return unconfirmed;
     }
 

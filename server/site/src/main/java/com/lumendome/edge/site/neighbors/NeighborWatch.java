@@ -122,6 +122,10 @@ public final class NeighborWatch {
       return offers(room -> room == Room.NEWCOMERS);
     }
 
+    boolean hasSteadyRoom() {
+      return takesNewcomers() && awakeUs - roomSinceUs > STEADY_US;
+    }
+
     boolean well() {
       return last != null && !lost() && last.condition == Condition.WELL;
     }
@@ -314,7 +318,22 @@ public final class NeighborWatch {
 
   /** The same, of a neighbor that has said so for a while, and so may be relied on. */
   public boolean steadyRoomForNewcomers() {
-    return anyNeighbor(site -> site.takesNewcomers() && awakeUs - site.roomSinceUs > STEADY_US);
+    return anyNeighbor(Watched::hasSteadyRoom);
+  }
+
+  /**
+   * How many viewers this machine may send on to the free places of such neighbors. Its siblings may
+   * do the same, and other sites too, for which half are left.
+   */
+  public long ownPartOfSteadyPlaces() {
+    long free = 0;
+    for (String id : neighbors) {
+      Watched site = watched(id);
+      if (site.last != null && site.hasSteadyRoom() && !siblings.contains(id)) {
+        free += Math.max(0, (long) site.last.offer.capacity() - site.last.heardViewers);
+      }
+    }
+    return free / 2 / (1 + siblings.size());
   }
 
   /**

@@ -33,6 +33,9 @@ public final class AdmissionState {
   public double baseBytesPerSecond;
   public boolean baseOnly;
 
+  /** It had nowhere else to go, and now a neighbor has a place for it. */
+  public boolean hasPlaceElsewhere;
+
   /** Whether the viewer counts as short of base layer. */
   public boolean unserved;
 
@@ -57,6 +60,6 @@ public final class AdmissionState {
   }
 
   boolean overstayed(long nowUs) {
-    return baseOnly && nowUs - confirmedAtUs > BASE_ONLY_STAY_US;
+    return hasPlaceElsewhere || (baseOnly && nowUs - confirmedAtUs > BASE_ONLY_STAY_US);
   }
 }
