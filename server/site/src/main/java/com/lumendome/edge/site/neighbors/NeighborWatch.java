@@ -322,8 +322,8 @@ public final class NeighborWatch {
   }
 
   /**
-   * How many viewers this machine may send on to the free places of such neighbors. Its siblings may
-   * do the same, and other sites too, for which half are left.
+   * How many viewers this machine may send on to the free places of such neighbors. Its siblings
+   * may do the same, and other sites too, for which half are left.
    */
   public long ownPartOfSteadyPlaces() {
     long free = 0;
