@@ -8,8 +8,8 @@
 - The rule that a skipped copy is not the later one looked only at the members' logs, and new members have none.
 - A copy counts as awaited if a rebuild skipped its node after the two had parted. That point was taken from the copy's last epoch alone. If the log did not know that one, any skip in its whole past counted, so a clone's folder was merged too.
 
-**The fix.** While no member has a log, the followers' stand in. The point of parting is taken from both whole lists of epochs.
+**The fix.** While no member has a log, the followers' stand in. The point of parting is taken from both whole lists of epochs. Seed 4,725 then showed two branches that had each skipped a node of the other. New members now leave that tie to the operator.
 
 **Cost.** Some parted copies that were merged by luck now ask for `lumen control rebuild`.
 
-**Test.** `HandBackStoriesTest.aSkippedCopyOfAHigherGenerationDoesNotReplaceTheLogAtNewMembers` and `aFolderFromACloneIsNotWelcomeBecauseItsNodeWasOnceSkipped`.
+**Test.** `HandBackStoriesTest.aSkippedCopyOfAHigherGenerationDoesNotReplaceTheLogAtNewMembers` and `aFolderFromACloneIsNotWelcomeBecauseItsNodeWasOnceSkipped`, and `newMembersLeaveATieBetweenTwoBranchesToTheOperator`.

@@ -142,7 +142,7 @@ final class LogRebuild {
    * A node that the members' log has gone on without may have a higher generation, but not a later.
    */
   private CompletableFuture<Chosen> unlessSkipped(Chosen best) {
-    LogCensus members = kinOf(best).among(host.members()).where(it -> it.last().index() > 0);
+    LogCensus members = membersWithLog(best);
     // New members have no log, so the followers' stands in for theirs.
     LogCensus parted =
         (members.count() > 0 ? members : kinOf(best)).losersTo(best.state.ancestry());
@@ -236,7 +236,7 @@ final class LogRebuild {
               ControlState log = chosen.state;
               parted.forEach(
                   (node, copy) -> {
-                    if (!byOperator && !log.ancestry().awaits(node, copy.ancestry())) {
+                    if (!byOperator && !isPlainlyBehind(node, copy, chosen)) {
                       throw new BadInputException(parted(node, chosen.node));
                     }
                   });
@@ -262,6 +262,17 @@ final class LogRebuild {
                     }
                   });
             });
+  }
+
+  /** Where two copies have each gone on without the other's node, only members can break the tie. */
+  private boolean isPlainlyBehind(String node, ControlState copy, Chosen chosen) {
+    Ancestry log = chosen.state.ancestry();
+    return log.awaits(node, copy.ancestry())
+        && (membersWithLog(chosen).count() > 0 || !copy.ancestry().awaits(chosen.node, log));
+  }
+
+  private LogCensus membersWithLog(Chosen chosen) {
+    return kinOf(chosen).among(host.members()).where(node -> node.last().index() > 0);
   }
 
   private void beginGeneration(Chosen chosen, List<String> skipped) {

@@ -219,6 +219,25 @@ class HandBackStoriesTest {
   }
 
   @Test
+  void newMembersLeaveATieBetweenTwoBranchesToTheOperator() {
+    Map<String, SimulatedDisk> withoutOne = imagesWithout("s1");
+    Map<String, SimulatedDisk> withoutOther = imagesWithout("s2");
+    restoreAndSkip(withoutOne);
+    restoreAndSkip(withoutOther);
+
+    ALL.forEach(world::kill);
+    world.disks.put("o1", new SimulatedDisk());
+    world.members = List.of("r4", "r5", "r6");
+    world.members.forEach(world::start);
+    LogWorld.FOLLOWERS.forEach(world::start);
+
+    world.assertLogIsDown();
+    assertThat(world.toString()).contains("have parted");
+    world.rebuild(new LogCall.Rebuild("s1", false));
+    world.assertAllHave();
+  }
+
+  @Test
   void aFolderFromACloneIsNotWelcomeBecauseItsNodeWasOnceSkipped() {
     restoreAndSkip(imagesWithout("s1"));
     world.start("s1");
