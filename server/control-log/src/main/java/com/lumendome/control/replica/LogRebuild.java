@@ -264,7 +264,9 @@ final class LogRebuild {
             });
   }
 
-  /** Where two copies have each gone on without the other's node, only members can break the tie. */
+  /**
+   * Where two copies have each gone on without the other's node, only members can break the tie.
+   */
   private boolean isPlainlyBehind(String node, ControlState copy, Chosen chosen) {
     Ancestry log = chosen.state.ancestry();
     return log.awaits(node, copy.ancestry())
