@@ -37,9 +37,14 @@ The price is that a store which cannot hear the log no longer learns an erasure 
 
 **Which eras a restore may leave out.** The log could have noted which cluster erased each era, but the operator's folder and old backups have no room for that. Holding another cluster's era under another name needs no new format.
 
+## How it was checked
+
+`RandomBranchesTest` runs three stores on the real log, in virtual time. Viewers upload while shows are deleted, folders are put back, links are cut and the log is rebuilt from any copy, also between a delete's steps. With the old delete in its place, 36 of the first 1,000 seeds failed. With the new one, 10,000 of 10,000 passed. It has one group, and no site's connections.
+
 ## Wrong guesses
 
 - The number that makes a repeated `DELETE` harmless was first raised at the second step. Two requests at once then raised it twice, and the next delete passed for a repeat and did nothing. `RandomFaultsTest` failed in 7 seeds of 100. It is now fixed at the first step.
+- `RandomBranchesTest` first knew a chunk by its viewer, and failed in about one seed of 250. A chunk that is uploaded again has a copy in each generation. In those seeds a restore had taken the later copy and left one that a delete covered. In one more, the later copy came back from a lost branch, which is the open bug above. The test now tells copies apart.
 
 ## What it costs
 

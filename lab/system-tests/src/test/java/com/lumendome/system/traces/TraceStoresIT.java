@@ -345,12 +345,14 @@ class TraceStoresIT {
 
     said("traces", "restore", cluster, backup, "--viewers", "other");
 
-    // A delete here covers the eras that were restored here.
+    // A delete here covers what was restored here, but the backup may have more of those eras.
     said("traces", "delete", cluster, "--viewer", "ann");
     deleteOverHttp(deletedThere);
     deleteOverHttp(deletedTwice);
-    assertThat(said("traces", "restore", cluster, backup, "--viewers", "other"))
-        .contains(deletedTwice + " was deleted");
+    errors.getBuffer().setLength(0);
+    assertThat(lumen("traces", "restore", cluster, backup, "--viewers", "other"))
+        .isEqualTo(ExitStatus.FAILED);
+    assertThat(errors.toString()).contains("--despite-delete " + deletedTwice);
     assertThat(viewers()).containsExactly("bob");
     said(
         "traces",
