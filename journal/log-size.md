@@ -43,7 +43,7 @@ There was no election, and no node ended. Origins and the site then had 297 MB a
 | A registrar with an empty disk | 22 s |
 | Seven nodes, restarted together, until the first sale | 43 s |
 
-The pauses in sales during those restarts are not known. The script's buyer showed one of 11 s before or at the first of them, which hides any shorter one. That matches the time for which the script itself searched a log of 1.5 million lines, but the run was not repeated to prove it.
+In that run the script's buyer showed a pause of 11 s, while the script itself searched a log of 1.5 million lines. A second run left that search out, and the showings too. Through the same fetches and single restarts, the longest time between two sales at the other origin was 0.31 s, and there was no election. While it took the bans and the refunds, that time was 0.91 and 0.96 s.
 
 A cluster of 0.7.0 was filled with two million bans, and both origins ended with full heaps. On the same folders the new program was ready after 34 and 35 s, and sold. The registrars followed one by one, and one of them then started on 0.7.0 again, from a file that the new program had written.
 
