@@ -58,6 +58,8 @@ public final class PlainCorrection {
   }
 
   /**
+   * Makes or mends it.
+   *
    * @param work a folder to make and delete, which is best in the same storage
    */
   public void addTo(StoredCopy corrected, boolean retitled, FolderStorage shelf, String work)
