@@ -49,7 +49,7 @@ class FoundViewingsTest {
     Path file = folder.resolve("cluster.yaml");
     ClusterFile cluster = LocalCluster.create(file, 1);
     ViewingRecord[] lines = {line("ann", "s1", 2_000_000, 1), line("bob", "s1", 2_000_000, 1)};
-    long bytes = ViewingFiles.lines(List.of(lines)).length - lines.length;
+    long bytes = (long) ViewingFiles.lines(List.of(lines)).length - lines.length;
     try (Node s1 = new Node(file, "s1", Role.EDGE);
         OperatorClient client = new OperatorClient(cluster, Duration.ofSeconds(30))) {
       serve(s1, lines);
