@@ -36,3 +36,9 @@ For a ticket that has more revocations than it can name, its generation's number
 Registrars take the list only from linearizable reads, one after the other. So they need no order between the fences of two branches, and the seat protocol's messages are unchanged. A dead group is declared with the `--stopped` that `map apply` already had.
 
 A fence is lifted by the machine's word, and not for one of its processes. If it later starts on an old disk and catches up from another skipped node, it has its old share again.
+
+## The wider histories
+
+They add skipped nodes, runs of 9 to 12 refunds, sales in progress and the gate. The first 705 seeds had five failures. The four that were read showed [two](bugs/skipped-copy-wins-at-new-members.md) [faults](bugs/nine-revocations.md). With those mended, 9,999 of 10,000 seeds passed. The other, 4,725, was mended afterwards, and the 10,000 were not played again.
+
+A later ticket may still be refused in them if its sale had missed a revocation, and the site is in another generation or in one that began before the gate. Once a node has been skipped and copies have parted, a change that is no denial is owed only if every copy has it.
