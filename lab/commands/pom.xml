@@ -46,8 +46,6 @@
                   <include>com.lumendome:lumen-policies</include>
                   <include>com.lumendome:lumen-rig</include>
                   <include>com.lumendome:lumen-simulator</include>
-                  <include>org.apache.commons:commons-csv</include>
-                  <include>commons-codec:*</include>
                   <include>org.jetbrains.lets-plot:*</include>
                   <include>org.jetbrains.kotlin:kotlin-stdlib</include>
                   <include>io.github.microutils:*</include>

@@ -3,11 +3,13 @@ package com.lumendome.routing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.config.ClusterFile;
+import com.lumendome.host.CsvRows;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
 import com.lumendome.media.Excerpt;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.Reader;
 import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
@@ -22,7 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Matcher;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,7 +46,15 @@ public final class AddressRanges {
       Stream.concat(Stream.of(Locale.getISOCountries()), Stream.of("XK"))
           .collect(Collectors.toUnmodifiableSet());
 
-  private static final Pattern WITH_COUNTRY = Pattern.compile("(.*?)\\s*,\\s*(\\p{Alpha}+)");
+  /** How a range begins, and no title or heading does. */
+  private static final Pattern RANGE =
+      Pattern.compile("\"?(?:[0-9]+\\.|\\p{XDigit}*:|[^\\h,;|]*/[0-9])");
+
+  private static final Pattern COUNTRY = Pattern.compile("\\p{Alpha}+");
+  private static final Pattern LONGITUDE_FIRST = Pattern.compile("(?i)\\b(?:lon|lng).*\\blat");
+
+  /** Longer than an export or a download takes to write a table again in place. */
+  static final long LEAVING_US = 60_000_000;
 
   private static final int MOST_NAMED = 10;
   private static final long MAX_BYTES = 100L * MAX_RANGES;
@@ -66,11 +77,15 @@ public final class AddressRanges {
     }
   }
 
+  /** The country of a range that an earlier table had. */
+  private record Leaving(String country, long untilUs) {}
+
   private final Map<Prefix, ViewerPlace> places = new HashMap<>();
   private final Map<Prefix, String> countries = new HashMap<>();
+  private final Map<Prefix, Leaving> leaving = new ConcurrentHashMap<>();
   private final Set<Integer> longestFirst = new TreeSet<>(Comparator.reverseOrder());
 
-  private final List<Integer> skippedLines = new ArrayList<>();
+  private final List<Long> skippedLines = new ArrayList<>();
   private String name = "";
   private String digest = "none";
 
@@ -131,70 +146,147 @@ public final class AddressRanges {
     return code.intern();
   }
 
+  /**
+   * A file that is being written looks like a whole table with fewer ranges, and a refusal by
+   * country is final. So a range that this table lacks keeps its country for a minute. Call it
+   * before other threads see this table.
+   */
+  public void takeOverFrom(AddressRanges before, long nowUs) {
+    before.countries.forEach(
+        (range, country) -> keep(range, new Leaving(country, nowUs + LEAVING_US)));
+    before.leaving.forEach(this::keep);
+  }
+
+  private void keep(Prefix range, Leaving country) {
+    if (!countries.containsKey(range) && leaving.size() < MAX_RANGES) {
+      leaving.put(range, country);
+      longestFirst.add(range.bits);
+    }
+  }
+
+  /** Forgets the ranges of earlier tables whose minute is over. */
+  public void expire(long nowUs) {
+    leaving.values().removeIf(it -> it.untilUs <= nowUs);
+  }
+
   public boolean hasCountries() {
-    return !countries.isEmpty();
+    return !countries.isEmpty() || !leaving.isEmpty();
   }
 
   /** Empty if no range with a country holds the address. */
   public String countryOf(InetAddress address) {
-    return longest(countries, address).orElse("");
+    return rangesAround(address)
+        .flatMap(
+            range ->
+                Stream.concat(
+                    Stream.ofNullable(countries.get(range)),
+                    Stream.ofNullable(leaving.get(range)).map(Leaving::country)))
+        .findFirst()
+        .orElse("");
   }
 
   public ViewerPlace placeOf(InetAddress address) {
-    return longest(places, address).orElse(ViewerPlace.UNKNOWN);
+    return rangesAround(address)
+        .flatMap(range -> Stream.ofNullable(places.get(range)))
+        .findFirst()
+        .orElse(ViewerPlace.UNKNOWN);
   }
 
-  private <T> Optional<T> longest(Map<Prefix, T> table, InetAddress address) {
+  /** The longest first. */
+  private Stream<Prefix> rangesAround(InetAddress address) {
     Prefix whole = Prefix.of(address);
     int leastBits = whole.bits - Byte.SIZE * address.getAddress().length;
-    return longestFirst.stream()
-        .filter(bits -> bits >= leastBits)
-        .flatMap(bits -> Stream.ofNullable(table.get(whole.first(bits))))
-        .findFirst();
+    return longestFirst.stream().filter(bits -> bits >= leastBits).map(whole::first);
   }
 
   static AddressRanges read(Path file, SiteDistances fleet) {
-    List<String> lines;
+    List<String> lines = linesOf(file);
+    AddressRanges table = new AddressRanges();
+    Map<String, ViewerPlace> byText = new HashMap<>();
+    int first = firstRange(file, lines);
+    List<String> rows = lines.subList(first, lines.size());
+    char delimiter =
+        rows.stream()
+            .flatMap(row -> row.chars().mapToObj(it -> (char) it))
+            .filter(CsvRows.DELIMITERS::contains)
+            .findFirst()
+            .orElse(',');
+    try {
+      CsvRows.read(
+          Reader.of(String.join("\n", rows)),
+          delimiter,
+          first + 1L,
+          (line, cells) -> {
+            try {
+              table.addRow(
+                  line, cells, where -> byText.computeIfAbsent(where, text -> usable(text, fleet)));
+            } catch (BadInputException e) {
+              throw new BadInputException(file + ":" + line + ": " + e.getMessage(), e);
+            }
+          });
+    } catch (CsvRows.BadQuote e) {
+      throw new BadInputException(file + ":" + e.line() + ": " + e.getMessage(), e);
+    }
+    table.places.values().removeIf(ViewerPlace.UNKNOWN::equals);
+    table.name = file.toString();
+    String content =
+        lines.stream()
+            .filter(it -> !it.isEmpty())
+            .map(it -> it + "\n")
+            .collect(Collectors.joining());
+    table.digest = "%.8s".formatted(Digest.of(content.getBytes(UTF_8)));
+    return table;
+  }
+
+  /** A comment is an empty line. */
+  private static List<String> linesOf(Path file) {
     try {
       if (Files.size(file) > MAX_BYTES) {
         throw new BadInputException(
             file + ": a table of ranges has at most " + MAX_BYTES + " bytes");
       }
-      lines = Files.readAllLines(file);
+      return Files.readAllLines(file).stream()
+          .map(line -> line.replace("\uFEFF", "").strip())
+          .map(line -> line.startsWith("#") || line.startsWith("\"#") ? "" : line)
+          .toList();
     } catch (IOException e) {
-      throw new BadInputException(file + ": the table of address ranges cannot be read as text", e);
+      throw new BadInputException(
+          file + ": the table of address ranges cannot be read as text in UTF-8", e);
     }
-    AddressRanges table = new AddressRanges();
-    Map<String, ViewerPlace> byText = new HashMap<>();
-    StringBuilder content = new StringBuilder();
-    for (int i = 0; i < lines.size(); i++) {
-      String line = lines.get(i).replace("\uFEFF", "").strip();
-      try {
-        if (!line.isEmpty() && !line.startsWith("#")) {
-          String[] fields = line.split("\\s*,\\s*", 2);
-          String rest = fields.length < 2 ? "" : fields[1];
-          Matcher split = WITH_COUNTRY.matcher(rest);
-          String country = split.matches() ? checkCountry(split.group(2)) : "";
-          String where = country.isEmpty() ? rest : split.group(1);
-          boolean countryAlone = where.isEmpty() && !country.isEmpty();
-          ViewerPlace place =
-              countryAlone
-                  ? ViewerPlace.UNKNOWN
-                  : byText.computeIfAbsent(where, text -> usable(text, fleet));
-          table.add(fields[0], place, country);
-          if (place.equals(ViewerPlace.UNKNOWN) && !countryAlone) {
-            table.skippedLines.add(i + 1);
-          }
-          content.append(line).append('\n');
-        }
-      } catch (BadInputException e) {
-        throw new BadInputException(file + ":" + (i + 1) + ": " + e.getMessage(), e);
+  }
+
+  /** The index of the line after any title and heading. With no range, a file has neither. */
+  private static int firstRange(Path file, List<String> lines) {
+    for (int at = 0; at < lines.size(); at++) {
+      if (RANGE.matcher(lines.get(at)).lookingAt()) {
+        return at;
+      }
+      if (LONGITUDE_FIRST.matcher(Excerpt.of(lines.get(at))).find()) {
+        throw new BadInputException(
+            file + ":" + (at + 1) + ": put the latitude before the longitude");
       }
     }
-    table.places.values().removeIf(ViewerPlace.UNKNOWN::equals);
-    table.name = file.toString();
-    table.digest = "%.8s".formatted(Digest.of(content.toString().getBytes(UTF_8)));
-    return table;
+    return 0;
+  }
+
+  private void addRow(long line, List<String> cells, Function<String, ViewerPlace> placeNamed) {
+    boolean hasCountry = cells.size() > 2 && COUNTRY.matcher(cells.getLast()).matches();
+    String country = hasCountry ? checkCountry(cells.getLast()) : "";
+    List<String> where =
+        cells.subList(1, cells.size() - (hasCountry ? 1 : 0)).stream()
+            .filter(cell -> !cell.isEmpty())
+            .toList();
+    boolean countryAlone = where.isEmpty() && hasCountry;
+    // In a cell of its own, a coordinate's comma is a decimal one.
+    String text =
+        where.stream()
+            .map(cell -> where.size() > 1 ? cell.replace(',', '.') : cell)
+            .collect(Collectors.joining(","));
+    ViewerPlace place = countryAlone ? ViewerPlace.UNKNOWN : placeNamed.apply(text);
+    add(cells.getFirst(), place, country);
+    if (place.equals(ViewerPlace.UNKNOWN) && !countryAlone) {
+      skippedLines.add(line);
+    }
   }
 
   private static ViewerPlace usable(String text, SiteDistances fleet) {
@@ -210,13 +302,14 @@ public final class AddressRanges {
     String[] parts = range.split("/", 2);
     InetAddress address = parseAddress(parts[0]);
     int most = parts[0].contains(":") ? 128 : Integer.SIZE;
-    if (parts.length < 2 || !parts[1].matches("[0-9]{1,3}") || Integer.parseInt(parts[1]) > most) {
+    String bits = parts.length < 2 ? String.valueOf(most) : parts[1];
+    if (!bits.matches("[0-9]{1,3}") || Integer.parseInt(bits) > most) {
       throw new BadInputException("a range is ADDRESS/BITS, such as 203.0.113.0/24");
     }
     if (places.size() == MAX_RANGES) {
       throw new BadInputException("a table has at most " + MAX_RANGES + " ranges");
     }
-    Prefix prefix = Prefix.of(address).first(128 - most + Integer.parseInt(parts[1]));
+    Prefix prefix = Prefix.of(address).first(128 - most + Integer.parseInt(bits));
     if (places.put(prefix, place) != null) {
       throw new BadInputException("this range is given twice");
     }

@@ -217,7 +217,7 @@ class RouterTest {
     for (String bad :
         List.of(
             "10.0.0.0/33,s1",
-            "10.0.0.0,s1",
+            "10.0.0.0/,s1",
             "localhost/8,s1",
             "10.0.0.0/8,NaN,0",
             "10.0.0.0/8",
@@ -240,7 +240,7 @@ class RouterTest {
   }
 
   /** Along the equator, up to 10 degrees apart, in regions of six. */
-  private static FleetMap ring(int count) {
+  static FleetMap ring(int count) {
     return new FleetMap(
         IntStream.range(0, count)
             .mapToObj(

@@ -1,5 +1,6 @@
 package com.lumendome.lab.csv;
 
+import com.lumendome.host.CsvRows;
 import com.lumendome.media.BadInputException;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,10 +14,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.Consumer;
-import org.apache.commons.csv.CSVException;
-import org.apache.commons.csv.CSVFormat;
-import org.apache.commons.csv.CSVParser;
-import org.apache.commons.csv.CSVRecord;
 
 /**
  * Reads named columns from a UTF-8 table. It accepts a byte-order mark, any line ending, commas,
@@ -26,7 +23,6 @@ import org.apache.commons.csv.CSVRecord;
 public final class CsvTable {
   public static final long MAX_BYTES = 256L << 20;
 
-  private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_TITLE_LINES = 20;
 
   /** Splitting a line into names takes time with the square of its length. */
@@ -63,7 +59,7 @@ public final class CsvTable {
       if (text.length() > MAX_HEADER_CHARS) {
         throw new BadInputException(file + ":" + line + ": too long for a title or a header");
       }
-      for (char delimiter : DELIMITERS) {
+      for (char delimiter : CsvRows.DELIMITERS) {
         Header header = new Header(file, line, delimiter, names(text, delimiter));
         if (missing(header, columns).size() < missing(closest, columns).size()) {
           closest = header;
@@ -104,31 +100,19 @@ public final class CsvTable {
     return columns.stream().filter(column -> !header.names().contains(column)).toList();
   }
 
-  private static void readRows(BufferedReader in, Header header, Consumer<Row> rows)
-      throws IOException {
-    CSVParser parser =
-        CSVFormat.DEFAULT
-            .builder()
-            .setDelimiter(header.delimiter())
-            .setIgnoreSurroundingSpaces(true)
-            .setIgnoreEmptyLines(false)
-            .get()
-            .parse(in);
+  private static void readRows(BufferedReader in, Header header, Consumer<Row> rows) {
     Row row = new Row(header);
-    long line = header.line() + 1L;
     try {
-      for (CSVRecord cells : parser) {
-        if (row.moveTo(line, cells.values())) {
-          rows.accept(row);
-        }
-        line = header.line() + parser.getCurrentLineNumber() + 1;
-      }
-    } catch (UncheckedIOException e) {
-      if (e.getCause() instanceof CSVException) {
-        throw new BadInputException(
-            "%s:%d: a quote is misplaced or never closed".formatted(header.file(), line), e);
-      }
-      throw e;
+      CsvRows.read(
+          in,
+          header.delimiter(),
+          header.line() + 1L,
+          (line, cells) -> {
+            row.moveTo(line, cells);
+            rows.accept(row);
+          });
+    } catch (CsvRows.BadQuote e) {
+      throw new BadInputException(header.file() + ":" + e.line() + ": " + e.getMessage(), e);
     }
   }
 

@@ -1,6 +1,7 @@
 package com.lumendome.lab.csv;
 
 import com.lumendome.media.BadInputException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -14,7 +15,7 @@ public final class Row {
       Set.of("", "nan", "-nan", "na", "n/a", "#n/a", "null");
 
   private final CsvTable.Header header;
-  private String[] cells = {};
+  private List<String> cells = List.of();
   private long line;
   private boolean sawDecimalPoint;
   private boolean sawDecimalComma;
@@ -23,18 +24,13 @@ public final class Row {
     this.header = header;
   }
 
-  /** Returns false for a blank row. */
-  boolean moveTo(long line, String[] cells) {
+  void moveTo(long line, List<String> cells) {
     this.line = line;
     this.cells = cells;
-    int filled = cells.length;
-    while (filled > 0 && cells[filled - 1].isBlank()) {
-      filled--;
+    if (cells.size() > header.names().size()) {
+      throw error(
+          "the row has " + cells.size() + " values, but the header has " + header.names().size());
     }
-    if (filled > header.names().size()) {
-      throw error("the row has " + filled + " values, but the header has " + header.names().size());
-    }
-    return filled > 0;
   }
 
   public long line() {
@@ -44,7 +40,7 @@ public final class Row {
   /** The cell without surrounding spaces; empty if the row or the file has no such column. */
   public String text(String column) {
     int index = header.names().indexOf(column);
-    return index < 0 || index >= cells.length ? "" : cells[index].replace('\u00A0', ' ').strip();
+    return index < 0 || index >= cells.size() ? "" : cells.get(index);
   }
 
   /** Whether the cell is empty or says that it has no value, like {@code NaN}. */

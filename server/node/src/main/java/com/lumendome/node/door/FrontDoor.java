@@ -178,12 +178,17 @@ public final class FrontDoor {
 
   /** A bad table costs only nearness, so the node goes on with the last good one and warns. */
   private void followRanges() {
+    ranges.expire(MachineLoop.nowUs());
     ClusterFile cluster = node.cluster();
     List<Object> stamp = List.of(cluster, cluster.settings().addressRanges().map(Folders::stamp));
     if (!stamp.equals(rangesStamp)) {
       rangesStamp = stamp;
       try {
-        ranges = AddressRanges.of(cluster);
+        AddressRanges read = AddressRanges.of(cluster);
+        if (cluster.settings().addressRanges().isPresent()) {
+          read.takeOverFrom(ranges, MachineLoop.nowUs());
+        }
+        ranges = read;
         ranges
             .skipped()
             .ifPresentOrElse(
