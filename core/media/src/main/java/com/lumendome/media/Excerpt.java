@@ -25,4 +25,9 @@ public final class Excerpt {
     }
     return new String(chars);
   }
+
+  /** For a refusal, which a caller may log, and in which input must not begin a line of its own. */
+  public static String oneLine(String message) {
+    return message.replaceAll("[\\p{Cc}\\u2028\\u2029]+", " ");
+  }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
 import com.lumendome.host.files.Gzip;
+import com.lumendome.media.Excerpt;
 import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import com.sun.net.httpserver.Headers;
@@ -164,7 +165,11 @@ final class DashboardPages implements HttpHandler {
   }
 
   private static void refuse(HttpExchange exchange, int status, String cause) throws IOException {
-    send(exchange, status, "text/plain; charset=utf-8", (cause + "\n").getBytes(UTF_8));
+    send(
+        exchange,
+        status,
+        "text/plain; charset=utf-8",
+        (Excerpt.oneLine(cause) + "\n").getBytes(UTF_8));
   }
 
   private static void send(HttpExchange exchange, int status, String type, byte[] body)

@@ -46,7 +46,10 @@ public final class Json {
           .withCoercionConfig(
               LogicalType.Integer,
               it -> it.setCoercion(CoercionInputShape.EmptyString, CoercionAction.Fail))
-          .addModule(new SimpleModule().addDeserializer(Instant.class, new TypedTime()))
+          .addModule(
+              new SimpleModule()
+                  .addDeserializer(Instant.class, new TypedTime())
+                  .setDeserializerModifier(new WholeNumbers()))
           .build();
 
   private static final class TypedTime extends ValueDeserializer<Instant> {

@@ -44,6 +44,7 @@ class JsonTest {
           {'opens': 1900000000000} | not of milliseconds
           {'opens': true}          | opens: a time is a text
           {'life_s': 1.5}          | life_s needs a whole number
+          {'life_s': 1e999999999}  | life_s needs a whole number
           {'life': 1}              | Unrecognized property "life"
           """)
   void aRefusalNamesTheFieldAndNoClass(String json, String cause) {
@@ -51,6 +52,12 @@ class JsonTest {
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining(cause)
         .hasMessageNotContainingAny("java.", "lumendome");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"600", "600.0", "6e2"})
+  void aWholeNumberMayHaveAPoint(String number) {
+    assertThat(read("{'life_s': " + number + "}").lifeS()).isEqualTo(600);
   }
 
   @Test

@@ -2,13 +2,21 @@ package com.lumendome.transport.http;
 
 import com.lumendome.transport.peers.Membership;
 import io.netty.buffer.CompositeByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpMessage;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.nio.charset.StandardCharsets;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -56,14 +64,40 @@ final class BodyGate extends HttpObjectAggregator {
     if (answer != null) {
       hangUpIfNotReading();
     }
+    if (answer instanceof FullHttpResponse empty
+        && empty.status().equals(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE)) {
+      empty.release();
+      return tooLarge();
+    }
     return answer;
   }
 
   @Override
-  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized)
-      throws Exception {
+  protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
     hangUpIfNotReading();
-    super.handleOversizedMessage(context, oversized);
+    // The rest of a body of known length is skipped, so that its sender gets to read the answer.
+    boolean goesOn = !(oversized instanceof FullHttpMessage) && HttpUtil.isKeepAlive(oversized);
+    FullHttpResponse answer = tooLarge();
+    HttpUtil.setKeepAlive(answer, goesOn);
+    var _ =
+        context
+            .writeAndFlush(answer)
+            .addListener(
+                goesOn ? ChannelFutureListener.CLOSE_ON_FAILURE : ChannelFutureListener.CLOSE);
+  }
+
+  private static FullHttpResponse tooLarge() {
+    String line =
+        "a body has at most %d bytes, or %d with its length stated if the caller has no token or certificate\n"
+            .formatted(MAX_BYTES, MAX_STRANGER_BYTES);
+    FullHttpResponse answer =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+            Unpooled.copiedBuffer(line, StandardCharsets.UTF_8));
+    answer.headers().set(HttpHeaderNames.CONTENT_TYPE, "text/plain; charset=utf-8");
+    HttpUtil.setContentLength(answer, answer.content().readableBytes());
+    return answer;
   }
 
   /** The aggregator writes its own answers without waiting, so unread ones would pile up. */

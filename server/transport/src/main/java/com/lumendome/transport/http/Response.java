@@ -3,6 +3,7 @@ package com.lumendome.transport.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.lumendome.host.Json;
+import com.lumendome.media.Excerpt;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import java.io.Closeable;
@@ -93,8 +94,9 @@ public record Response(int status, Map<String, String> headers, long length, Bod
     return bytes("text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
   }
 
+  /** It stays one line, whatever input it quotes. */
   public static Response text(int status, String line) {
-    return text(line).withStatus(status);
+    return text(Excerpt.oneLine(line)).withStatus(status);
   }
 
   public static Response stream(String contentType, Writer writer) {

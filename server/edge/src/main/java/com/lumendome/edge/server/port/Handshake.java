@@ -17,6 +17,7 @@ import com.lumendome.edge.server.write.SocketLink;
 import com.lumendome.edge.site.Shards;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Digest;
+import com.lumendome.media.Excerpt;
 import com.lumendome.protocol.Ability;
 import com.lumendome.protocol.Hello;
 import com.lumendome.protocol.SiteMessage;
@@ -372,7 +373,8 @@ final class Handshake extends SimpleChannelInboundHandler<FullHttpRequest> {
   }
 
   private static AboutDesk.Page text(String line) {
-    return new AboutDesk.Page("text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+    return new AboutDesk.Page(
+        "text/plain; charset=utf-8", (Excerpt.oneLine(line) + "\n").getBytes(UTF_8));
   }
 
   private static void send(Channel channel, HttpResponseStatus status, AboutDesk.Page page) {
