@@ -8,7 +8,7 @@
 
 **Fix.** Only picture and sound count. An AVI is held to its header's count of frames, and an MXF to its stated length, with or without an error.
 
-**Limit.** A transport stream states no length, and a loss of under 1.5 s looks like a held last frame.
+**Limit.** A transport stream states no length, and has [a check of its own](cut-transport-stream-accepted.md). A loss of under 1.5 s looks like a held last frame.
 
 **The first fix refused a whole AVI** that had been written to a pipe, whose count of frames is a placeholder. An independent model tester of it found that; the test is the film `not-seekable.avi`.
 

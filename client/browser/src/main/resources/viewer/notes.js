@@ -108,8 +108,23 @@ export class Notes {
     return this.songs.findLastIndex(({ fromMs, untilMs }) => fromMs <= positionMs && positionMs < untilMs);
   }
 
-  /** @param {string} language @param {number} positionMs */
-  captionAt(language, positionMs) {
+  /**
+   * The show's language that serves a tag, or '' if none does. Case does not count. A tag loses its last parts until one
+   * fits, so 'en-US' finds 'en', and then takes any of its language in the same script, so 'pt' finds 'pt-BR'.
+   * @param {string} tag
+   */
+  languageFor(tag) {
+    const { languages } = this;
+    for (const parts = tag.toLowerCase().split(/[-_]/); parts.length; parts.pop()) {
+      const found = languages.find(it => it.toLowerCase() === parts.join('-'));
+      if (found) return found;
+    }
+    return (tag && languages.find(it => writingOf(it) === writingOf(tag))) || '';
+  }
+
+  /** @param {string} tag @param {number} positionMs */
+  captionAt(tag, positionMs) {
+    const language = this.languageFor(tag);
     const path = this.#index.value?.captions?.find(it => it.language === language)?.path;
     const cues = this.#file(path, {}, async answer => readCues(await answer.text())) ?? [];
     return cues.flatMap(({ fromMs, untilMs, text }) => (fromMs <= positionMs && positionMs < untilMs ? [text] : [])).join('\n');
@@ -165,4 +180,14 @@ export function readCues(webVtt) {
     untilMs: ms(until),
     text: text.trimEnd().replace(/&(amp|lt|gt);/g, (_, name) => ESCAPED[name]),
   }));
+}
+
+/** A tag's language and its likely script, or the tag itself if it is ill-formed. @param {string} tag */
+function writingOf(tag) {
+  try {
+    const { language, script } = new Intl.Locale(tag.replaceAll('_', '-')).maximize();
+    return `${language}-${script}`;
+  } catch {
+    return tag;
+  }
 }

@@ -34,7 +34,8 @@ export class Programme {
     const names = new Intl.DisplayNames(view.locale, { type: 'language' });
     const nameOf = (/** @type {string} */ tag) => {
       try {
-        return names.of(tag) ?? tag;
+        const [language, track] = tag.split('-x-');
+        return (names.of(language) ?? language) + (track ? ` (${track})` : '');
       } catch {
         return tag;
       }
@@ -54,7 +55,7 @@ export class Programme {
         this.language = tags[option];
       };
       const options = tags.map(tag => (tag ? nameOf(tag) : view.say('no-captions')));
-      return tags.length > 1 ? { word: 'captions', options, chosen: Math.max(0, tags.indexOf(this.language)), choose } : undefined;
+      return tags.length > 1 ? { word: 'captions', options, chosen: Math.max(0, tags.indexOf(notes.languageFor(this.language))), choose } : undefined;
     });
   }
 

@@ -202,6 +202,13 @@ class BrowserEmbeddingIT {
 
     run("player.seek(player.songs[1].fromMs); player.switchCamera(0)");
     browser.await(() -> assertThat(browser.strings("return heard")).contains("Oslo", "Hei", "0"));
+
+    for (String tag : List.of("NO", "no-NO")) {
+      run("player.captions = 'de'");
+      browser.awaitTrue("player.caption === ''");
+      run("player.captions = '" + tag + "'");
+      browser.awaitTrue("player.caption === 'Hei'");
+    }
   }
 
   @Test

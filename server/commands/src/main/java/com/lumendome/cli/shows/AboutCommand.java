@@ -9,11 +9,11 @@ import com.lumendome.control.Format;
 import com.lumendome.control.client.ControlClient;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.Excerpt;
-import com.lumendome.media.range.ShowRange;
 import com.lumendome.node.about.AboutFetch;
 import com.lumendome.node.about.Captions;
 import com.lumendome.origin.about.AboutDraft;
 import com.lumendome.origin.about.AboutOffice;
+import com.lumendome.origin.about.GivenCaptions;
 import com.lumendome.origin.about.SavedText;
 import com.lumendome.origin.about.SetList;
 import com.lumendome.origin.about.ShowTime;
@@ -147,17 +147,8 @@ public final class AboutCommand implements Callable<Integer> {
   }
 
   private Captions captionsIn(Path file, String language, ShowEntry show) throws IOException {
-    Captions all = Captions.parse(text(file, language));
-    Captions inShow = all.within(new ShowRange(0, show.seconds()), 0);
-    String end = "the show's end at " + ShowTime.text(show.seconds());
-    if (inShow.cues().isEmpty()) {
-      throw new BadInputException(
-          "all its captions come after " + end + "; count their times from 0");
-    }
-    if (inShow.cues().size() < all.cues().size()) {
-      note(file + ": its captions after " + end + " are dropped");
-    }
-    return inShow;
+    return GivenCaptions.fit(
+        Captions.parse(text(file, language)), show.seconds(), it -> note(file + ": " + it));
   }
 
   private String text(Path file, String language) throws IOException {

@@ -1,14 +1,12 @@
 package com.lumendome.origin.about;
 
 import com.lumendome.media.BadInputException;
+import com.lumendome.origin.about.SongLines.Entry;
 import com.lumendome.state.catalogue.Song;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A set list as text, with a song on each line. One with no end lasts until the next.
@@ -19,27 +17,19 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class SetList {
-  private static final Pattern LINE =
-      Pattern.compile(
-          "(TIME)(?:(?:\\h*[-–—]\\h*|\\t)(TIME))?\\h+(?:[-–—]\\h+)?(.+)"
-              .replace("TIME", "(?=[0-9]+:)" + ShowTime.PATTERN));
-
   private SetList() {}
-
-  private record Entry(int line, String title, int fromS, @Nullable Integer untilS) {}
 
   /**
    * Of a show of so many seconds. Names the first line that cannot be read, or else is misplaced.
    */
   public static List<Song> parse(String text, int seconds) {
     List<Entry> entries = new ArrayList<>();
-    List<String> lines = text.lines().map(String::strip).toList();
+    List<String> lines = text.lines().toList();
+    SongLines reader = new SongLines();
     for (int at = 0; at < lines.size(); at++) {
       String line = lines.get(at);
       int number = at + 1;
-      if (!line.isEmpty() && !line.startsWith("#")) {
-        entries.add(onLine(number, () -> entry(number, line)));
-      }
+      onLine(number, () -> reader.read(number, line)).ifPresent(entries::add);
     }
     if (entries.isEmpty()) {
       throw new BadInputException("it has no songs");
@@ -60,18 +50,6 @@ public final class SetList {
     } catch (BadInputException e) {
       throw new BadInputException("line " + number + ": " + e.getMessage(), e);
     }
-  }
-
-  private static Entry entry(int number, String line) {
-    Matcher fields = LINE.matcher(line);
-    if (!fields.matches()) {
-      throw new BadInputException("a song is like '4:10 Title' or '4:10-8:45 Title'");
-    }
-    return new Entry(
-        number,
-        fields.group(3),
-        ShowTime.parse(fields.group(1)),
-        fields.group(2) == null ? null : ShowTime.parse(fields.group(2)));
   }
 
   private static Song song(Entry entry, int nextS, int seconds) {

@@ -130,4 +130,42 @@ class CaptionsTest {
     assertThatThrownBy(() -> SetList.parse("0:00 A\n\n6:00 B\n7:00 C", 300))
         .hasMessage("line 3: the show ends at 0:05:00");
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"WEBVTT\n\n", "1\n"})
+  void characterReferencesAreTheirCharacters(String head) {
+    Captions captions =
+        Captions.parse(
+            head
+                + "00:00:01.000 --> 00:00:02.000\n&#x266A; Caf&eacute;&hellip; &#127925;<br>R&B &amp;lt; rhythm&notes\n");
+
+    assertThat(captions.cues())
+        .extracting("text")
+        .containsExactly("♪ Café… 🎵\nR&B &lt; rhythm&notes");
+    assertThat(Captions.parse(new String(captions.webVtt(), UTF_8))).isEqualTo(captions);
+  }
+
+  @Test
+  void theEscapesOfAssCountInSrtOnly() {
+    String cue = "00:00:01.000 --> 00:00:02.000\nAC\\DC\\hlive\\NOslo\n";
+
+    assertThat(Captions.parse(cue).cues().getFirst().text()).isEqualTo("AC\\DC\u00a0live\nOslo");
+    assertThat(Captions.parse("WEBVTT\n\n" + cue).cues().getFirst().text())
+        .isEqualTo("AC\\DC\\hlive\\NOslo");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "00:00:01,1000|2000",
+        "00:00:02,250000|2250",
+        "00:00:02.2500|2250",
+        "-00:00:00,300|0",
+        "00:00:60,000|60000"
+      })
+  void aTimeThatIsALittleOffTheFormIsRead(String time, long ms) {
+    assertThat(Captions.parse("1\n" + time + " --> 00:02:00,000\nLa\n").cues())
+        .containsExactly(new Captions.Cue(ms, 120_000, "La"));
+  }
 }

@@ -1,7 +1,5 @@
 package com.lumendome.packager.about;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.lumendome.host.Json;
 import com.lumendome.media.BadInputException;
 import com.lumendome.media.range.ShowRange;
@@ -12,9 +10,9 @@ import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.ffmpeg.WorkFolder;
 import com.lumendome.state.catalogue.Song;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -72,38 +70,40 @@ public final class FilmNotes {
     return Ffmpeg.ffmpeg().input(film).options("-map 0:%d", Tracks.index(stream));
   }
 
-  /** A chapter that overlaps the one before it begins where that ends. */
   private void addSongs(AboutDraft draft) {
-    double startS = Math.max(0, facts.path("format").path("start_time").asDouble(0));
-    List<Song> songs = new ArrayList<>();
-    for (JsonNode chapter : facts.path("chapters")) {
-      int earliestS = songs.isEmpty() ? 0 : songs.getLast().untilS();
-      int fromS =
-          Math.clamp(
-              Math.round(chapter.path("start_time").asDouble(0) - startS), earliestS, seconds);
-      int untilS =
-          Math.clamp(Math.round(chapter.path("end_time").asDouble(0) - startS), 0, seconds);
-      String title =
-          chapter.path("tags").path("title").asString("").replaceAll("\\p{Cc}", " ").strip();
-      if (fromS < untilS) {
-        songs.add(
-            new Song(title.isEmpty() ? String.valueOf(songs.size() + 1) : title, fromS, untilS));
-      }
-    }
+    List<Song> songs = Chapters.songs(facts, seconds, it -> warnings.accept(film + ": " + it));
     if (!songs.isEmpty()) {
       draft.songs(songs);
     }
   }
 
   private void addCaptions(JsonNode stream, AboutDraft draft, Path work) throws IOException {
-    open(stream).options("-f srt captions").run(work);
     String language = languageOf(stream);
-    draft.captions(
-        draft.about().captions().containsKey(language)
-            ? language + "-x-" + Tracks.index(stream)
-            : language,
-        Captions.parse(new String(Files.readAllBytes(work.resolve("captions")), UTF_8))
-            .within(new ShowRange(0, seconds), 0));
+    Captions captions = captionsOf(stream, work).within(new ShowRange(0, seconds), 0);
+    if (captions.cues().isEmpty()) {
+      throw new BadInputException("it has no words within the show");
+    }
+    boolean taken = draft.about().captions().containsKey(language);
+    draft.captions(taken ? language + "-x-" + Tracks.index(stream) : language, captions);
+  }
+
+  /** In the track's own format, since ffmpeg's conversions leave its codes in the words. */
+  private Captions captionsOf(JsonNode stream, Path work) throws IOException {
+    return switch (stream.path("codec_name").asString("")) {
+      case "ass", "ssa" -> AssEvents.parse(extract(stream, "-f ass", work));
+      case "webvtt" -> Captions.parse(extract(stream, "-c copy -f webvtt", work));
+      case "subrip" -> Captions.parse(extract(stream, "-c copy -f srt", work));
+      default -> Captions.parse(extract(stream, "-f srt", work));
+    };
+  }
+
+  private String extract(JsonNode stream, String format, Path work) throws IOException {
+    open(stream).options("%s captions", format).run(work);
+    try {
+      return Files.readString(work.resolve("captions"));
+    } catch (CharacterCodingException e) {
+      throw new BadInputException("it is not in UTF-8", e);
+    }
   }
 
   /** Files have three letters, and browsers know a language by two. */

@@ -53,16 +53,42 @@ public final class Stills {
   }
 
   static byte[] poster(Supplier<Ffmpeg.Command> source, Path work) throws IOException {
+    String ground = ground(source, work);
     return fitting(
         coarseness -> {
           source
               .get()
               .options(
-                  "-vf scale=min(iw\\,1280):min(ih\\,1280):force_original_aspect_ratio=decrease")
+                  "-vf %sscale=min(iw\\,1280):min(ih\\,1280):force_original_aspect_ratio=decrease",
+                  ground)
               .options("-frames:v 1 -pix_fmt yuvj420p -q:v %d -f mjpeg poster", coarseness)
               .run(work);
           return Files.readAllBytes(work.resolve("poster"));
         });
+  }
+
+  /**
+   * JPEG has no clear pixels. Gives filters that lay a dark picture on white and a light one on
+   * black, or nothing for a picture that is opaque.
+   */
+  private static String ground(Supplier<Ffmpeg.Command> source, Path work) throws IOException {
+    source
+        .get()
+        .options(
+            "-vf format=rgba,scale=256:256:flags=neighbor -frames:v 1 -pix_fmt ya8 -f rawvideo sample")
+        .run(work);
+    byte[] pixels = Files.readAllBytes(work.resolve("sample"));
+    boolean opaque = true;
+    long aboveGrey = 0;
+    for (int at = 0; at < pixels.length; at += 2) {
+      int alpha = Byte.toUnsignedInt(pixels[at + 1]);
+      opaque &= alpha == 255;
+      aboveGrey += alpha * (Byte.toUnsignedLong(pixels[at]) - 128);
+    }
+    return opaque
+        ? ""
+        : "format=rgba,split[a][b];[a]lutrgb=r=%1$d:g=%1$d:b=%1$d:a=255[ground];[ground][b]overlay=format=rgb,"
+            .formatted(aboveGrey > 0 ? 0 : 255);
   }
 
   /** The view ahead, from the key frames of a stored base layer. A synthetic show has none. */

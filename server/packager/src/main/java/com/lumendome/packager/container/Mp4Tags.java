@@ -28,26 +28,46 @@ public record Mp4Tags(String bytes) {
   /** Version, type, order u32, ordering, normalization, channels u32; then u32 for each. */
   private static final int SA3D_FIELD_BYTES = 12;
 
+  /** Version, flags, two times of 4 bytes, or of 8 in version 1, and the track's id u32. */
+  private static final int TKHD_START_BYTES = 24;
+
   private record Box(long from, long until) {}
 
-  /** ffprobe numbers the streams in the order of their tracks. */
-  public static Mp4Tags of(Path file, Tracks all, JsonNode wanted) throws IOException {
-    return all.container().equals("mov") ? of(file, Tracks.index(wanted)) : NONE;
-  }
-
-  /** {@link #NONE} after the last track, and of any other kind of file. */
-  public static Mp4Tags of(Path file, int stream) throws IOException {
+  /**
+   * {@link #NONE} of any other kind of file. A stream's id is its track's, but its index is not,
+   * since cover art is a stream and no track.
+   */
+  public static Mp4Tags of(Path file, JsonNode stream) throws IOException {
+    long id = Long.decode(stream.path("id").asString("-1"));
     try (FileChannel channel = FileChannel.open(file)) {
-      for (Box movie : children(channel, new Box(0, channel.size()), "moov")) {
-        List<Box> tracks = children(channel, movie, "trak");
-        if (stream < tracks.size()) {
-          Box track = tracks.get(stream);
-          int length = (int) Math.min(track.until - track.from, MAX_TRACK_BYTES);
-          return new Mp4Tags(text(FileRange.read(channel, track.from, length)));
+      for (Box track : tracks(channel)) {
+        for (Box header : children(channel, track, "tkhd")) {
+          ByteBuffer fields = FileRange.read(channel, header.from, TKHD_START_BYTES).clear();
+          if (Integer.toUnsignedLong(fields.getInt(fields.get(0) == 1 ? 20 : 12)) == id) {
+            return read(channel, track);
+          }
         }
       }
       return NONE;
     }
+  }
+
+  /** For a file that ffprobe cannot read. {@link #NONE} after the last track. */
+  public static Mp4Tags ofNthTrack(Path file, int number) throws IOException {
+    try (FileChannel channel = FileChannel.open(file)) {
+      List<Box> tracks = tracks(channel);
+      return number < tracks.size() ? read(channel, tracks.get(number)) : NONE;
+    }
+  }
+
+  private static List<Box> tracks(FileChannel channel) throws IOException {
+    List<Box> movies = children(channel, new Box(0, channel.size()), "moov");
+    return movies.isEmpty() ? List.of() : children(channel, movies.getFirst(), "trak");
+  }
+
+  private static Mp4Tags read(FileChannel channel, Box track) throws IOException {
+    int length = (int) Math.min(track.until - track.from, MAX_TRACK_BYTES);
+    return new Mp4Tags(text(FileRange.read(channel, track.from, length)));
   }
 
   /** Such a file, as for DASH, can end between two fragments with no sign of damage. */

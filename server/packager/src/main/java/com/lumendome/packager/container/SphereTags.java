@@ -46,7 +46,7 @@ public record SphereTags(String text, String matroskaProjection) {
             .filter(it -> it.path("codec_type").asString("").equals("video"))
             .count();
     return new SphereTags(
-        Mp4Tags.of(file, tracks, picture).bytes() + xml,
+        Mp4Tags.of(file, picture).bytes() + xml,
         tracks.container().equals("matroska")
             ? MatroskaProjection.of(file, (int) picturesBefore)
             : "");

@@ -70,10 +70,17 @@ public record Tracks(
         .toList();
   }
 
-  /** Those that are text, and not pictures of it. */
+  /**
+   * Those that are text, and not pictures of it, the fittest to stand for its language first. A
+   * forced track has only the few lines that every viewer needs.
+   */
   public List<JsonNode> subtitles() {
     return all.stream()
         .filter(it -> TEXT_CODECS.contains(it.path("codec_name").asString("")))
+        .sorted(
+            Comparator.comparing((JsonNode it) -> isMarked(it, "forced") || isMarked(it, "comment"))
+                .thenComparing(it -> isMarked(it, "hearing_impaired"))
+                .thenComparing(it -> !isDefault(it)))
         .toList();
   }
 

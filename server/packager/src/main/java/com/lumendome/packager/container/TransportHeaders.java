@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -23,9 +24,11 @@ import tools.jackson.databind.JsonNode;
  */
 public final class TransportHeaders {
   private static final int PACKET_BYTES = 188;
+  private static final int BLU_RAY_BYTES = 192;
+  private static final int LAST_PACKETS = 3;
 
   /** Blu-ray adds 4 bytes to each packet, and some receivers 16. */
-  private static final List<Integer> SPACINGS = List.of(PACKET_BYTES, 192, 204);
+  private static final List<Integer> SPACINGS = List.of(PACKET_BYTES, BLU_RAY_BYTES, 204);
 
   private static final byte SYNC = 0x47;
   private static final double TICKS_A_SECOND = 90_000;
@@ -43,7 +46,10 @@ public final class TransportHeaders {
     usedPids = tracks.used().stream().map(TransportHeaders::pid).toList();
   }
 
-  /** Refuses a file whose picture moves to another stream, or in which a codec changes. */
+  /**
+   * Refuses a file that is cut short, whose picture moves to another stream, or in which a codec
+   * changes.
+   */
   public static void check(Path file, Tracks tracks) throws IOException {
     TransportHeaders headers = new TransportHeaders(tracks);
     ByteBuffer bytes = ByteBuffer.allocate(1 << 20);
@@ -60,8 +66,27 @@ public final class TransportHeaders {
         }
         bytes.compact();
       }
+      requireWholeEnd(channel);
     }
     headers.pictureHandovers.requireNone();
+  }
+
+  /** It states no length, but recorders write whole packets, and a copy breaks off anywhere. */
+  private static void requireWholeEnd(FileChannel channel) throws IOException {
+    int length = (int) Math.min(channel.size(), LAST_PACKETS * SPACINGS.getLast());
+    ByteBuffer end = FileRange.read(channel, channel.size() - length, length).clear();
+    for (int spacing : SPACINGS) {
+      // Only Blu-ray's added bytes come before the packet.
+      int last = length - (spacing == BLU_RAY_BYTES ? PACKET_BYTES : spacing);
+      if (IntStream.range(0, LAST_PACKETS)
+          .map(back -> last - back * spacing)
+          .allMatch(at -> at >= 0 && end.get(at) == SYNC)) {
+        return;
+      }
+    }
+    throw new BadInputException(
+        "it is cut short: it does not end with a whole packet; copy it again, or if the recording"
+            + " did end there, mend it with 'ffmpeg -i FILM -map 0 -c copy whole.ts'");
   }
 
   private static int pid(JsonNode stream) {

@@ -6,7 +6,6 @@ import com.lumendome.media.Digest;
 import com.lumendome.media.VideoFormat;
 import com.lumendome.packager.container.Mp4Tags;
 import com.lumendome.packager.container.SphereTurn;
-import com.lumendome.packager.container.Tracks;
 import com.lumendome.packager.encode.FilmRates;
 import com.lumendome.packager.ffmpeg.Ffmpeg;
 import com.lumendome.packager.source.FileStamp;
@@ -60,11 +59,7 @@ public record NewSound(
       String timing = container.equals("mpegts") ? " in step" : "";
       SourceSound sound =
           SourceSound.of(
-              List.of(stream),
-              container,
-              Mp4Tags.of(file, Tracks.index(stream)),
-              SphereTurn.NONE.axes(),
-              told);
+              List.of(stream), container, Mp4Tags.of(file, stream), SphereTurn.NONE.axes(), told);
       sound.conversions().forEach(conversion -> notes.accept(file + ": " + conversion));
       return new NewSound(
           file,

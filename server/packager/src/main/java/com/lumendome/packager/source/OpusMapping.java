@@ -25,7 +25,7 @@ final class OpusMapping {
       check(file, new String(in.readNBytes(HEAD_BYTES), ISO_8859_1));
     }
     for (int track = 0; ; track++) {
-      String box = Mp4Tags.of(file, track).bytes();
+      String box = Mp4Tags.ofNthTrack(file, track).bytes();
       if (box.isEmpty()) {
         return;
       }

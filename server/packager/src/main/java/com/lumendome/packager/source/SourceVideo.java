@@ -137,7 +137,7 @@ public record SourceVideo(
     SourcePicture picture = SourcePicture.of(stream, keyFrame, pictureTags, layout);
     Optional<SourceSound> sound = Optional.empty();
     if (!tracks.sound().isEmpty()) {
-      Mp4Tags tags = Mp4Tags.of(file, tracks, tracks.sound().getFirst());
+      Mp4Tags tags = Mp4Tags.of(file, tracks.sound().getFirst());
       sound =
           Optional.of(SourceSound.of(tracks.sound(), container, tags, picture.soundAxes(), layout));
       SourceSound.requireOnePair(file, tracks.sound().getFirst(), container);

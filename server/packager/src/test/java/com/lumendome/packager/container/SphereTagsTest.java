@@ -50,6 +50,26 @@ class SphereTagsTest {
   }
 
   @Test
+  void coverArtBeforeTheTracksHidesNoTag() throws IOException {
+    TestFilms.make(folder.resolve("cover.jpg"), "-f lavfi -i color=s=64x64 -frames:v 1");
+    Path film =
+        TestFilms.make(
+            folder.resolve("film.mp4"),
+            TestFilms.picture("768x192", "2"),
+            "-i cover.jpg -map 0 -map 1 -c:v:1 copy -disposition:v:1 attached_pic");
+    TestFilms.addToLastTrack(film, "st3d", new byte[] {0, 0, 0, 0, 4});
+    String bytes = Files.readString(film, ISO_8859_1);
+    int track = bytes.lastIndexOf("trak") - Integer.BYTES;
+    int cover = bytes.lastIndexOf("udta") - Integer.BYTES;
+    Files.writeString(
+        film,
+        bytes.substring(0, track) + bytes.substring(cover) + bytes.substring(track, cover),
+        ISO_8859_1);
+
+    assertThat(SourceVideo.probe(film).picture().layout()).isEqualTo(EyeLayout.RIGHT_LEFT);
+  }
+
+  @Test
   void theXmlInMatroskaIsFollowedOrRefusedByName() throws IOException {
     assertThat(SourceVideo.probe(withXml("StereoMode", "top-bottom")).picture().layout())
         .isEqualTo(EyeLayout.TOP_BOTTOM);

@@ -70,6 +70,20 @@ class WrongFilmsTest {
     assertRefused(() -> SourceVideo.probe(film), "it is cut short");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"film.ts", "film.m2ts"})
+  void soIsATransportStreamThatEndsInsideAPacket(String name) throws IOException {
+    Path film = TestFilms.make(folder.resolve(name), PICTURE, SOUND, H264, "-c:a ac3");
+    assertThat(SourceVideo.probe(film).seconds()).isBetween(6, 7);
+    byte[] bytes = Files.readAllBytes(film);
+    byte[] copied = Arrays.copyOf(bytes, 1 << 16);
+
+    for (byte[] cut : List.of(copied, Arrays.copyOf(copied, bytes.length))) {
+      Files.write(film, cut);
+      assertRefused(() -> SourceVideo.probe(film), "it is cut short");
+    }
+  }
+
   @Test
   void soIsOneThatEndsBetweenTheFragmentsOfItsIndex() throws IOException {
     String dash = "-g 30 -c:a aac -movflags dash+global_sidx+frag_keyframe";
