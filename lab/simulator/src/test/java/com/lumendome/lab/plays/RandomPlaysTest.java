@@ -20,6 +20,11 @@ class RandomPlaysTest {
     LongStream.range(FIRST, FIRST + SEQUENCES).parallel().forEach(RandomPlaysTest::play);
   }
 
+  @Test
+  void aSkipOfOneSecondAtASiteThatGetsNoReportIsNotPlayed() {
+    play(4_081);
+  }
+
   /** As with a player or a site of 0.7.0. */
   @Test
   void bidsAloneGiveThePartsOfAViewingWithNoDropout() {

@@ -256,7 +256,7 @@ final class OpenViewing {
         trouble,
         Objects.toString(key.sold(), null),
         new TreeMap<>(blurredMs),
-        PlayedSeconds.of(parts.list(), told),
+        PlayedSeconds.of(parts.list()),
         told ? true : null,
         Orders.latest(orders),
         Orders.earlier(orders),

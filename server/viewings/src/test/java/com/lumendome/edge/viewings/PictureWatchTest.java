@@ -112,6 +112,19 @@ class PictureWatchTest {
     assertThat(record().played()).endsWith(new Part(5_000, 5_042));
   }
 
+  @Test
+  void aSecondThatNoBidHasShownBetweenTwoSitesCounts() {
+    play(10, 1, 5);
+    ViewingRecord first = record();
+    positionMs += 1_000;
+    site = open("s2");
+    tap = connect();
+    play(5, 1, 5);
+
+    assertThat(FoundViewings.join(List.of(first, record())).getFirst().played())
+        .containsExactly(new Part(0, 16));
+  }
+
   private Viewings open(String id) {
     return new Viewings(
         id,

@@ -123,7 +123,7 @@ public record FoundViewings(List<ViewingRecord> records, List<String> failures) 
       ViewingRecord last = own.stream().reduce(LATER).orElseThrow();
       viewings.add(last.over(own, troubles.getOrDefault(last.viewer(), List.of())));
     }
-    return ViewingPieces.join(viewings);
+    return ViewingPieces.join(viewings).stream().map(ViewingRecord::withoutUnseenGaps).toList();
   }
 
   public Stream<String> jsonLines() {

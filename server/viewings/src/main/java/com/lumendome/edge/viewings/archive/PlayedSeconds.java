@@ -30,20 +30,25 @@ public final class PlayedSeconds {
   private PlayedSeconds() {}
 
   /** Each end goes to its nearest second. */
-  public static List<Part> of(List<PlayedParts.Span> spans, boolean told) {
+  public static List<Part> of(List<PlayedParts.Span> spans) {
     return unite(
-        spans.stream().map(it -> new Part(nearest(it.fromMs()), nearest(it.untilMs()))), told);
+        spans.stream().map(it -> new Part(nearest(it.fromMs()), nearest(it.untilMs())))); 
   }
 
-  /**
-   * Keeps the longest.
-   *
-   * @param told whether the player has named its parts, so that a gap between them is a skip
-   */
-  static List<Part> unite(Stream<Part> some, boolean told) {
+  /** Keeps the longest. */
+  static List<Part> unite(Stream<Part> some) {
+    return unite(some, 0);
+  }
+
+  /** For a whole viewing of which only bids have told. */
+  static List<Part> closeGaps(List<Part> parts) {
+    return unite(parts.stream(), GAP_S);
+  }
+
+  private static List<Part> unite(Stream<Part> some, int gapS) {
     List<Part> parts = new ArrayList<>();
     for (Part next : some.filter(it -> it.seconds() > 0).sorted(IN_ORDER).toList()) {
-      if (!parts.isEmpty() && next.fromS <= parts.getLast().untilS + (told ? 0 : GAP_S)) {
+      if (!parts.isEmpty() && next.fromS <= parts.getLast().untilS + gapS) {
         Part last = parts.removeLast();
         parts.add(new Part(last.fromS, Math.max(last.untilS, next.untilS)));
       } else {

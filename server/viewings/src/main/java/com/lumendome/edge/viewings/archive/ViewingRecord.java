@@ -136,7 +136,7 @@ public record ViewingRecord(
       boolean told = lines.stream().anyMatch(it -> it.told != null);
       return new Sum(
           blurredMs,
-          PlayedSeconds.unite(lines.stream().flatMap(it -> it.played.stream()), told),
+          PlayedSeconds.unite(lines.stream().flatMap(it -> it.played.stream())),
           told,
           orders,
           country);
@@ -145,15 +145,20 @@ public record ViewingRecord(
 
   /** As it stands once the process that wrote it has gone. */
   public ViewingRecord cutShort() {
-    return end.equals(Ending.WATCHING.word()) ? with(title, Ending.DISCONNECTED.word()) : this;
+    return end.equals(Ending.WATCHING.word()) ? with(title, Ending.DISCONNECTED.word(), played) : this;
   }
 
   /** A site may have written it before it had heard its show's title. */
   public ViewingRecord titled(Function<Digest, String> titles) {
-    return title.isEmpty() ? with(titles.apply(Digest.parse(cid)), end) : this;
+    return title.isEmpty() ? with(titles.apply(Digest.parse(cid)), end, played) : this;
   }
 
-  private ViewingRecord with(String newTitle, String newEnd) {
+  /** Once all its lines are joined. If the player has named its parts, a gap is a skip. */
+  ViewingRecord withoutUnseenGaps() {
+    return told == null && played.size() > 1 ? with(title, end, PlayedSeconds.closeGaps(played)) : this;
+  }
+
+  private ViewingRecord with(String newTitle, String newEnd, List<PlayedSeconds.Part> newPlayed) {
     return new ViewingRecord(
         ts,
         started,
@@ -183,7 +188,7 @@ public record ViewingRecord(
         trouble,
         sold,
         blurredMs,
-        played,
+        newPlayed,
         told,
         order,
         earlierOrders,
