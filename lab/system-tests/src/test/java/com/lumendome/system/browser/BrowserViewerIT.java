@@ -76,7 +76,7 @@ class BrowserViewerIT {
 
         send(bytes) {
           if (bytes[0] === 1 && this === window.spare) window.dialsAtMove ??= dials;
-          if (bytes[0] === 8) window.report = bytes.toBase64();
+          if ([8, 10].includes(bytes[0])) window.report = bytes.toBase64();
           super.send(bytes);
         }
       };
