@@ -31,8 +31,7 @@ public final class PlayedSeconds {
 
   /** Each end goes to its nearest second. */
   public static List<Part> of(List<PlayedParts.Span> spans) {
-    return unite(
-        spans.stream().map(it -> new Part(nearest(it.fromMs()), nearest(it.untilMs())))); 
+    return unite(spans.stream().map(it -> new Part(nearest(it.fromMs()), nearest(it.untilMs()))));
   }
 
   /** Keeps the longest. */

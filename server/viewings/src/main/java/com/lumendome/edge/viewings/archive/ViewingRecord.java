@@ -145,7 +145,9 @@ public record ViewingRecord(
 
   /** As it stands once the process that wrote it has gone. */
   public ViewingRecord cutShort() {
-    return end.equals(Ending.WATCHING.word()) ? with(title, Ending.DISCONNECTED.word(), played) : this;
+    return end.equals(Ending.WATCHING.word())
+        ? with(title, Ending.DISCONNECTED.word(), played)
+        : this;
   }
 
   /** A site may have written it before it had heard its show's title. */
@@ -155,7 +157,9 @@ public record ViewingRecord(
 
   /** Once all its lines are joined. If the player has named its parts, a gap is a skip. */
   ViewingRecord withoutUnseenGaps() {
-    return told == null && played.size() > 1 ? with(title, end, PlayedSeconds.closeGaps(played)) : this;
+    return told == null && played.size() > 1
+        ? with(title, end, PlayedSeconds.closeGaps(played))
+        : this;
   }
 
   private ViewingRecord with(String newTitle, String newEnd, List<PlayedSeconds.Part> newPlayed) {
