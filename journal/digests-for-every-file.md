@@ -37,4 +37,15 @@ These were weighed on paper, and only the last was built.
 
 Each segment starts with x264's buffer half full, which is where x264 aims to leave it. On noise under a limit of 300 kbps, two whole segments took 296 and 289 kbps.
 
+Adding a rendition to a film of 12 s, 768 pixels and 15 frames a second, on three cores of a busy machine, by turns:
+
+| Release | Seconds | Top rung, bytes | Its luma PSNR, dB |
+|---|---|---|---|
+| 0.7.0 | 6.3 | 886,621 | 37.99 |
+| 0.7.0 | 5.8 | 887,077 | 37.99 |
+| 0.7.0 | 6.2 | 886,725 | 37.98 |
+| Now | 6.9 | 841,372 | 38.03 |
+| Now | 6.6 | 841,372 | 38.03 |
+| Now | 6.7 | 841,372 | 38.03 |
+
 The same pieces gave two more fixes. A new rendition is now joined with its sound exactly as a corrected one is, which [put slow films in step](bugs/plain-of-slow-film-is-out-of-step.md), and one segment can be encoded alone, which [gives a cut its end](bugs/cut-shortens-plain-rendition.md).

@@ -8,6 +8,6 @@
 
 **Fix.** Each segment of each rung is encoded on one thread, several side by side. A segment's `ETag` is its digest, so a cache can also tell two builds of ffmpeg apart. See [the decision](../digests-for-every-file.md).
 
-**Cost.** Up to 5 GB of work files at the full width, and an encode keeps about eight cores busy at most.
+**Cost.** Up to 5 GB of work files at the full width, and an encode keeps about eight cores busy at most, by an estimate. It was not measured at that width or on many cores. See the decision for a small film.
 
 **Test.** `PlainRenditionTest.aGrainyFilmKeepsItsRateAndGivesTheSameBytesWhichMendAnyDamage`.

@@ -2,6 +2,7 @@ package com.lumendome.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
 import com.lumendome.media.Manifest;
 import com.lumendome.origin.publishing.Attachments;
 import com.lumendome.origin.storage.CopyLabel;
@@ -91,13 +92,16 @@ public record ShowUpload(
     for (FilmCoding film : source.films()) {
       copy.writeFilm(film, source.describe(manifest, label.date()).withoutTwin());
     }
-    for (CorrectionRecipe recipe : source.recipe().stream().toList()) {
-      copy.writeRecipe(recipe);
+    Optional<CorrectionRecipe> recipe = source.recipe();
+    if (recipe.isPresent()) {
+      copy.writeRecipe(recipe.get());
+    } else if (stored.containsKey(key(StoredCopy.RECIPE_FILE))) {
+      recipe = copy.recipe();
     }
     copy.label(label);
     sent += send(List.of("manifest"), Map.of());
     store.delete(title);
-    return new Result(copy.describe(manifest, label.date()), sent, files.size() + 1 - sent);
+    return new Result(copy.describe(manifest, label.date(), recipe), sent, files.size() + 1 - sent);
   }
 
   private int send(List<String> files, Map<String, String> stored) throws IOException {

@@ -183,7 +183,9 @@ final class Publication implements AutoCloseable {
   /** The same with notes, which origins find in the copy if the log does not get them from here. */
   void commit(ShowStorage storage, Copy copy, AboutDraft draft) throws IOException {
     StoredCopy stored = new StoredCopy(storage, copy.folder());
-    addThumbnails(stored, draft);
+    if (copy.film() != null) {
+      addThumbnails(stored, draft);
+    }
     new AboutFolder(stored).publish(draft);
     commit(storage, copy);
     if (!committed.isEmpty() && !draft.about().equals(About.NONE)) {

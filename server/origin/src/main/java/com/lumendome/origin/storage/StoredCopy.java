@@ -56,7 +56,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
   private static final String ALWAYS_FILE = "av1-only";
   private static final String NEVER_FILE = "paired";
 
-  private static final String RECIPE_FILE = "corrects";
+  public static final String RECIPE_FILE = "corrects";
   private static final String PREMISE_FILE = "premise";
 
   public static final List<String> FILM_FILES =
@@ -143,6 +143,12 @@ public record StoredCopy(ShowStorage storage, String folder) {
   }
 
   public Copy describe(Manifest manifest, Instant date) throws IOException {
+    return describe(manifest, date, recipe());
+  }
+
+  /** For a caller that knows its {@link #recipe}. */
+  public Copy describe(Manifest manifest, Instant date, Optional<CorrectionRecipe> recipe)
+      throws IOException {
     List<FilmCoding> films = manifest.video() == null ? List.of() : films();
     FilmCoding film = films.isEmpty() ? null : films.getFirst();
     return new Copy(
@@ -155,7 +161,7 @@ public record StoredCopy(ShowStorage storage, String folder) {
         film,
         film != null && film.codec() == VideoCodec.AV1 ? rule() : null,
         films.stream().skip(1).map(FilmCoding::source).toList(),
-        recipe().orElse(null));
+        recipe.orElse(null));
   }
 
   /** Empty unless a correction has made it. */
