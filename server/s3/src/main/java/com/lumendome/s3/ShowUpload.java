@@ -2,7 +2,6 @@ package com.lumendome.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.Optional;
 import com.lumendome.media.Manifest;
 import com.lumendome.origin.publishing.Attachments;
 import com.lumendome.origin.storage.CopyLabel;
@@ -18,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Gatherers;
