@@ -157,10 +157,32 @@ spec:
             - {name: cluster, mountPath: /etc/lumen}
             - {name: public, mountPath: /run/lumen-keys/public}
             - {name: nodes, mountPath: /run/lumen-keys/nodes}
+            - {name: viewers, mountPath: /run/lumen-keys/viewers}
       volumes:
         - {name: cluster, configMap: {name: lumen}}
         - {name: public, secret: {secretName: lumen-public, defaultMode: 288}}
         - {name: nodes, secret: {secretName: lumen-edge, defaultMode: 288}}
+        - {name: viewers, secret: {secretName: lumen-viewers, defaultMode: 288, optional: true}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec: {accessModes: [ReadWriteOnce], resources: {requests: {storage: 30Gi}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: origin}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: lumen, role: origin}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: registrar}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: lumen, role: registrar}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: traces}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: lumen, role: traces}}}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: edge}
+spec: {maxUnavailable: 1, selector: {matchLabels: {app: lumen, role: edge}}}

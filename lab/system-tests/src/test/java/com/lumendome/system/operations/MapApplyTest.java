@@ -22,6 +22,7 @@ import com.lumendome.state.map.MapClient;
 import com.lumendome.system.cluster.InProcess;
 import com.lumendome.system.cluster.InProcessCluster;
 import com.lumendome.system.cluster.MapText;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.tickets.NodeAccess;
 import com.lumendome.tickets.SiteDisks;
 import com.lumendome.transport.client.OperatorClient;
@@ -286,6 +287,19 @@ class MapApplyTest {
     }
     soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
     assertThat(toldUsedSites()).containsExactly("s1");
+  }
+
+  @Test
+  @KnownBug(journal = "swapped-disk-keeps-records", failsWith = "the disk that was taken out")
+  void soAreThoseOnADiskThatWasSwappedInItsPlace() throws IOException {
+    runOn(LONE, "s1");
+    stopOnceItHasRun();
+
+    Files.move(layout.dataFolder("s1"), folder.resolve("shelf"));
+    start(machines, "s1");
+
+    soon(() -> assertThat(statusOf("s1").uptimeS()).isGreaterThan(2));
+    assertThat(toldUsedSites()).as("the disk that was taken out").hasSize(2);
   }
 
   @Test

@@ -35,4 +35,19 @@ class KubernetesExampleTest {
         .extracting(node -> node.id() + " at " + node.address())
         .containsExactlyInAnyOrderElementsOf(pods);
   }
+
+  @Test
+  void aDrainTakesOnePodOfEachRoleAndEdgesCanHaveACertificateForBrowsers() throws IOException {
+    String manifests = Files.readString(EXAMPLE.resolve("nodes.yaml"));
+
+    assertThat(STATEFUL_SET.matcher(manifests).results().map(set -> set.group(1)))
+        .hasSize(4)
+        .allMatch(
+            role ->
+                manifests.contains(
+                    "maxUnavailable: 1, selector: {matchLabels: {app: lumen, role: "
+                        + role
+                        + "}}"));
+    assertThat(manifests).contains("mountPath: /run/lumen-keys/viewers");
+  }
 }

@@ -12,6 +12,7 @@ import com.lumendome.edge.cache.machine.port.Wanted;
 import com.lumendome.edge.cache.machine.show.BaseMirror;
 import com.lumendome.edge.site.session.TileSource.Show;
 import com.lumendome.media.Digest;
+import com.lumendome.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -57,6 +58,24 @@ class BaseMirrorTest {
 
     assertThat(rig.cache.mirrorState()).isEqualTo(new MirrorState(2, 1, false));
     assertThat(rig.cache.mirroredShare(ID, 100)).isOne();
+  }
+
+  @Test
+  @KnownBug(journal = "new-show-waits-for-old-catalogue", failsWith = "the new show")
+  void norDoesItWaitUntilAnotherHasComeThroughASlowOrigin() {
+    CacheRig rig = new CacheRig(false);
+    rig.bothOrigins(it -> it.readMs = () -> 400);
+    rig.cache.useCatalogue(List.of(LISTED));
+    rig.pass(BaseMirror.FIRST_PASS_MS + 200);
+    Digest added = Digest.parse("ab".repeat(32));
+
+    rig.cache.useCatalogue(List.of(LISTED, new ListedShow(added, 9, false)));
+    for (int tick = 0; tick < 1_000 && rig.cache.mirroredShare(ID, 100) < 0.5; tick++) {
+      rig.pass(25);
+    }
+
+    assertThat(rig.cache.mirroredShare(ID, 100)).isBetween(0.5, 0.9);
+    assertThat(rig.fromOrigins()).as("the new show").contains(new Wanted.ShowFiles(added));
   }
 
   @Test
