@@ -36,6 +36,6 @@ What a player plays from its buffer and never reaches a site to tell is lost. So
 
 `RandomPlaysTest` runs the real player against real `Viewings` at two stand-in sites, with seeks, pauses, dropouts, sleeps of up to 12 hours, crashes, new tickets and refunds. The record must have exactly the seconds whose middle was on screen, and a start within 100 ms, also from the last stay's lines alone. It fails when the player does not name `parts`.
 
-The first run of 10,000 sequences failed at seed 4081. Each line closed its own gaps, so a site that had had no report counted a skipped second. Gaps are now closed once, after all lines are joined.
+The first run of 10,000 sequences failed at seed 4081. Each line closed its own gaps, so a site that had had no report counted a skipped second. Gaps are now closed once, after all lines are joined, and all 10,000 pass.
 
     ./lumen test -Dplays.sequences=10000 RandomPlaysTest
