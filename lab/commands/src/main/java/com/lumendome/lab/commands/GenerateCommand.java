@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
       "  premiere=SHARE,SECONDS (so many of the viewers attend a showing then)",
       "  slow_share=0 (of the viewers) slow_link_mbps=3,10",
       "  loss_pct=0 (a range) link_trace=FILE,FILE queue_ms=100 network_share=1 detour_ms=0",
-      "  wifi=false dropout_every_s=10 dropout_ms=100,600",
+      "  wifi=false dropout_every_s=10 dropout_ms=100,600 batch_ms=0",
       "  heads=concert (or lively) fireworks=true history=30 mirror_history=false",
       "  firework_kinds=natural (or a list of natural, place, zenith, seam, back_to_back, split)",
       "  video=FILE codec=h264 (or av1), for a real film; tiles=(its show or table, to simulate)",

@@ -17,12 +17,19 @@ public final class AccessLink {
   private final long joinUs;
   private final double byteScale;
   private final double loss;
+  private final long batchUs;
   private final SplittableRandom random;
 
   /** Where the end of the queue is in {@link LinkTrace#bytesBy}. */
   private double queuedUpTo = Double.NEGATIVE_INFINITY;
 
   public AccessLink(LinkTrace trace, long joinUs, double byteScale, double lossPct, long seed) {
+    this(trace, joinUs, byteScale, lossPct, 0, seed);
+  }
+
+  /** One that hands over what has crossed only at every multiple of {@code batchUs}, unless 0. */
+  public AccessLink(LinkTrace trace, long joinUs, double byteScale, double lossPct, long batchUs, long seed) {
+    this.batchUs = batchUs;
     this.trace = trace;
     this.joinUs = joinUs;
     this.byteScale = byteScale;
@@ -30,9 +37,11 @@ public final class AccessLink {
     this.random = new SplittableRandom(seed);
   }
 
-  /** A link like this one, with an empty queue and losses of its own. */
-  public AccessLink copy(long seed) {
-    return new AccessLink(trace, joinUs, byteScale, loss * 100, seed);
+  /** A link like this one, with its queue as it is now, and losses of its own. */
+  public synchronized AccessLink copy(long seed) {
+    AccessLink copy = new AccessLink(trace, joinUs, byteScale, loss * 100, batchUs, seed);
+    copy.queuedUpTo = queuedUpTo;
+    return copy;
   }
 
   /** When a packet that reaches the queue at this time has crossed, or {@link #LOST}. */
@@ -42,7 +51,13 @@ public final class AccessLink {
       return LOST;
     }
     queuedUpTo = Math.max(queuedUpTo, carried) + wireBytes / byteScale;
-    return lostAtRandom() ? LOST : Math.max(atUs, joinUs + trace.timeOf(queuedUpTo));
+    long crossedUs = Math.max(atUs - joinUs, trace.timeOf(queuedUpTo));
+    long heldUs = batchUs == 0 ? 0 : Math.floorMod(-crossedUs, batchUs);
+    return lostAtRandom() ? LOST : joinUs + crossedUs + heldUs;
+  }
+
+  public long batchUs() {
+    return batchUs;
   }
 
   /** What the link carries in so long, from a time on. */

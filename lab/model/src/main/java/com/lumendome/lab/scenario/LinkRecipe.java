@@ -19,6 +19,7 @@ record LinkRecipe(
     double slowShare,
     Range slowMbps,
     Range lossPct,
+    long batchUs,
     List<LinkTrace> traces,
     boolean wifi,
     double dropoutEveryS,
@@ -46,6 +47,7 @@ record LinkRecipe(
             .find("loss_pct")
             .map(range -> Range.read(range, 0, LinkConditions.MAX_LOSS_PCT))
             .orElse(new Range(0, 0)),
+        Math.round(1e3 * block.find("batch_ms").map(ms -> ms.number(0, LinkConditions.MAX_BATCH_MS)).orElse(0.0)),
         files.stream().map(file -> LinkTraceFiles.read(file.path())).toList(),
         wifi,
         block.find("dropout_every_s").map(s -> s.number(0.1, 86_400)).orElse(10.0),
@@ -59,7 +61,7 @@ record LinkRecipe(
 
   /** Takes the rates that Wi-Fi may have. */
   LinkConditions draw(int viewer, Range mbps, long forUs, RandomGenerator random) {
-    return new LinkConditions(lossPct.draw(random), trace(viewer, mbps, forUs, random));
+    return new LinkConditions(lossPct.draw(random), trace(viewer, mbps, forUs, random), batchUs);
   }
 
   /** Each viewer starts elsewhere in a recorded trace, or all would meet its gaps together. */

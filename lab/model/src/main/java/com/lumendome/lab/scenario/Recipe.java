@@ -119,6 +119,7 @@ record Recipe(
         "rtt_ms",
         "detour_ms",
         "loss_pct",
+        "batch_ms",
         "link_trace",
         "wifi",
         "dropout_every_s",

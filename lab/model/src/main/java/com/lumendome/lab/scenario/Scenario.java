@@ -435,6 +435,7 @@ public record Scenario(
         viewer.joinUs(),
         byteScaleOf(show(viewer.show())),
         conditions.lossPct(),
+        conditions.batchUs(),
         seed << Integer.SIZE ^ viewer.id().hashCode());
   }
 
@@ -443,7 +444,7 @@ public record Scenario(
     for (Viewer viewer : viewers) {
       if (!viewer.conditions().clean()) {
         throw new BadInputException(
-            "%s has 'loss_pct' or a link trace, which %s cannot produce; use 'lumen run --network packet'"
+            "%s has 'loss_pct', 'batch_ms' or a link trace, which %s cannot produce; use 'lumen run --network packet'"
                 .formatted(viewer.id(), mode));
       }
     }

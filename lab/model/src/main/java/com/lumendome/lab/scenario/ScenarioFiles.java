@@ -124,7 +124,7 @@ public final class ScenarioFiles {
             .print(Files.newBufferedWriter(file))) {
       boolean clean = scenario.viewers().stream().allMatch(viewer -> viewer.conditions().clean());
       List<String> header = new ArrayList<>(ViewersFile.COLUMNS);
-      header.addAll(clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s"));
+      header.addAll(clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s", "batch_ms"));
       out.printRecord(header);
       for (Viewer viewer : scenario.viewers()) {
         List<String> cells =
@@ -141,6 +141,7 @@ public final class ScenarioFiles {
                     names.computeIfAbsent(viewer.trace(), _ -> "traces/" + viewer.id() + ".csv")));
         if (!clean) {
           cells.addAll(linkCells(viewer, linkNames, file));
+          cells.add(plain(BigDecimal.valueOf(viewer.conditions().batchUs(), 3)));
         }
         out.printRecord(cells);
       }

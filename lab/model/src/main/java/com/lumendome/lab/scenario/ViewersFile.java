@@ -87,6 +87,8 @@ final class ViewersFile {
             : linkTrace.meanMbps();
     double lossPct =
         row.text("loss_pct").isEmpty() ? 0 : row.number("loss_pct", 0, LinkConditions.MAX_LOSS_PCT);
+    double batchMs =
+        row.text("batch_ms").isEmpty() ? 0 : row.number("batch_ms", 0, LinkConditions.MAX_BATCH_MS);
     if (watchUs == 0 || linkMbps == 0) {
       throw row.error((watchUs == 0 ? "watch_s" : "link_mbps") + " should be above 0");
     }
@@ -106,7 +108,7 @@ final class ViewersFile {
         linkMbps,
         rttUs,
         trace,
-        new LinkConditions(lossPct, linkTrace));
+        new LinkConditions(lossPct, linkTrace, Math.round(batchMs * 1e3)));
   }
 
   private @Nullable LinkTrace linkTrace(Row row) {

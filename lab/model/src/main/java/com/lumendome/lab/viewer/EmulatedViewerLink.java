@@ -208,6 +208,12 @@ final class EmulatedViewerLink implements Dialer {
       return socket != null && socket.isUnreached();
     }
 
+    /** An emulated link times each message by itself, whatever record it came in. */
+    @Override
+    public int recordBytes() {
+      return socket != null && sockets.includeOwnLink() ? socket.recordBytes() : 0;
+    }
+
     @Override
     public void received(SiteMessage message, long nowUs) {
       arrive(message, Line.wireBytes(SiteCodec.size(message)), nowUs);

@@ -94,7 +94,7 @@ class LinksTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"wifi: true, dropout_every_s: 2", "link_trace: [link]", "loss_pct: [1, 2]"})
+      strings = {"wifi: true, dropout_every_s: 2", "link_trace: [link]", "loss_pct: [1, 2]", "batch_ms: 102.4"})
   void generatedLinksSurviveBeingSpeltOut(String keys) throws IOException {
     read("2|2|10");
     String head = "name: t\nseed: 1\nduration_s: 9\n";
@@ -110,6 +110,15 @@ class LinksTest {
     assertThat(generated.viewers()).noneMatch(viewer -> viewer.conditions().clean());
     assertThat(listed.viewers().stream().map(Scenario.Viewer::conditions))
         .isEqualTo(generated.viewers().stream().map(Scenario.Viewer::conditions).toList());
+  }
+
+  @Test
+  void aBatchedLinkKeepsItsRateAndHandsOverAtItsBeacons() {
+    AccessLink link = new AccessLink(LinkTrace.steady(8), 7, 1, 0, 100_000, 1);
+
+    assertThat(link.down(1_000, 7)).isEqualTo(100_007);
+    assertThat(link.down(99_000, 7)).isEqualTo(100_007);
+    assertThat(link.down(1, 7)).isEqualTo(200_007);
   }
 
   private LinkTrace read(String lines) throws IOException {

@@ -14,9 +14,11 @@ import io.netty.util.concurrent.Future;
 /** One viewer's WebSocket to one site. Its event loop owns it. */
 final class CrowdSocket extends ChannelInboundHandlerAdapter implements Dialer.Connection {
   private final Future<Channel> connected;
+  private final boolean secure;
   private Runnable opened = () -> {};
 
-  CrowdSocket(Future<Channel> connected) {
+  CrowdSocket(Future<Channel> connected, boolean secure) {
+    this.secure = secure;
     this.connected = connected;
   }
 
@@ -40,6 +42,11 @@ final class CrowdSocket extends ChannelInboundHandlerAdapter implements Dialer.C
   @Override
   public boolean isUnreached() {
     return !connected.isDone();
+  }
+
+  @Override
+  public int recordBytes() {
+    return secure ? Dialer.TLS_RECORD_BYTES : 0;
   }
 
   /** Runs the task after the read that brought the answer to the upgrade. */

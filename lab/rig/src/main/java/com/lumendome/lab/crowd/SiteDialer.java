@@ -127,7 +127,7 @@ final class SiteDialer {
             .handler(target.counter());
     Future<Channel> connected =
         ConnectRace.start(loop, this::hasFile, () -> bootstrap.connect(target.socket(), from));
-    CrowdSocket socket = new CrowdSocket(connected);
+    CrowdSocket socket = new CrowdSocket(connected, address.startsWith("wss:"));
     SiteFrameReader frames =
         new SiteFrameReader(known, message -> receiver.received(message, clockUs.getAsLong()));
     // Later, since a connection can fail within the call that dials it.

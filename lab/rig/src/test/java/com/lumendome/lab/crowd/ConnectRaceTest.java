@@ -13,6 +13,6 @@ class ConnectRaceTest {
         ConnectRace.start(new EmbeddedChannel().eventLoop(), () -> false, () -> fail("dialed"));
 
     assertThat(dial.cause()).hasMessage("too many open files");
-    assertThat(new CrowdSocket(dial).isOpen()).isFalse();
+    assertThat(new CrowdSocket(dial, false).isOpen()).isFalse();
   }
 }

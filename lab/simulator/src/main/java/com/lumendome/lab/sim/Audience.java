@@ -11,6 +11,7 @@ import com.lumendome.lab.sim.network.FluidCarrier;
 import com.lumendome.lab.sim.network.Lane;
 import com.lumendome.lab.sim.network.PacketCarrier;
 import com.lumendome.lab.sim.network.Pipe;
+import com.lumendome.lab.sim.network.ViewerQueue;
 import com.lumendome.lab.viewer.SimulatedViewer;
 import com.lumendome.lab.viewer.Sockets;
 import com.lumendome.lab.viewer.Stage;
@@ -78,6 +79,7 @@ final class Audience {
   }
 
   private final class Guest implements Sockets {
+    private final @Nullable ViewerQueue queue;
     private final Pipe.Caller caller;
     private final SimulatedViewer viewer;
     private final Cheat cheat;
@@ -93,6 +95,10 @@ final class Audience {
       SimulationSettings settings = world.settings();
       PhantomShow show = world.show(row.show());
       Trace trace = world.assets().trace(row.trace());
+      queue =
+          row.conditions().batchUs() == 0
+              ? null
+              : new ViewerQueue(world.scenario().accessLink(row), lane, world.delayUs());
       List<ViewerAction> deafness = antics(row, ViewerAction.Kind.STOPS_READING);
       caller =
           new Pipe.Caller(
@@ -176,6 +182,7 @@ final class Audience {
           world.edge(site),
           world.host(site),
           () -> scenario.accessLink(row).copy(linkSeeds.nextLong()),
+          queue == null ? null : queue.seenFrom(world.host(site).lane(), linkSeeds.nextLong()),
           oneWayUs,
           delivery);
     }

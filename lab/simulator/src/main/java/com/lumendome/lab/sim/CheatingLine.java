@@ -21,6 +21,11 @@ record CheatingLine(Dialer.Connection line, Cheat cheat, Runnable hangUp)
   }
 
   @Override
+  public int recordBytes() {
+    return line.recordBytes();
+  }
+
+  @Override
   public boolean isUnreached() {
     return line.isUnreached();
   }

@@ -28,6 +28,12 @@ import org.jspecify.annotations.Nullable;
 final class TrialMaker {
   static final long DURATION_US = 24_000_000;
 
+  /** Earlier seeds keep the schedules that they are known by. */
+  private static final long FIRST_BATCHED_SEED = 5_000_000_000L;
+
+  /** Wi-Fi's usual beacon interval. A device that saves power wakes for each, or for every third. */
+  private static final long BEACON_US = 102_400;
+
   private static final int SHOW_SECONDS = 60;
   private static final int HEADS = 16;
   private static final int HISTORY = 5;
@@ -58,6 +64,7 @@ final class TrialMaker {
   private final SplittableRandom random;
   private final SplittableRandom links;
   private final SplittableRandom strains;
+  private final SplittableRandom batches;
 
   /** Of each edge. */
   private final int shards;
@@ -81,6 +88,7 @@ final class TrialMaker {
     random = new SplittableRandom(seed).split();
     links = new SplittableRandom(~seed).split();
     strains = new SplittableRandom(Long.reverse(seed)).split();
+    batches = new SplittableRandom(seed * 257 + 11).split();
     // The first thousand are plain, and so the cheapest.
     boolean plain = seed < 1_000;
     shards = plain ? 1 : 1 + Math.floorMod(seed, 5);
@@ -228,7 +236,7 @@ final class TrialMaker {
 
   private Scenario.Viewer viewer(String id, String site, String show) {
     boolean late = oneIn(wild || stormy ? 2 : 4);
-    return new Scenario.Viewer(
+    Scenario.Viewer viewer = new Scenario.Viewer(
         id,
         site,
         show,
@@ -239,6 +247,24 @@ final class TrialMaker {
         random.nextLong(10, wild ? 301 : 81) * 1_000,
         head(random.nextInt(HEADS)),
         conditions());
+    return seed >= FIRST_BATCHED_SEED && batches.nextInt(4) == 0 ? batched(viewer) : viewer;
+  }
+
+  /** Half of these links are slow too, if they are steady. */
+  private Scenario.Viewer batched(Scenario.Viewer it) {
+    LinkConditions own = it.conditions();
+    boolean slow = batches.nextBoolean() && own.clean();
+    return new Scenario.Viewer(
+        it.id(),
+        it.site(),
+        it.show(),
+        it.joinUs(),
+        it.startUs(),
+        it.watchUs(),
+        slow ? batches.nextDouble(1.8, 5) : it.linkMbps(),
+        it.rttUs(),
+        it.trace(),
+        new LinkConditions(own.lossPct(), own.trace(), batches.nextLong(20_000, (wild ? 3 : 1) * BEACON_US)));
   }
 
   /** A tame link loses up to 1% of packets, or drops out for up to 300 ms. */

@@ -265,6 +265,7 @@ class ShowingStoryTest {
                           edge,
                           host,
                           () -> world.scenario().accessLink(row).copy(random.nextLong()),
+                          null,
                           row.rttUs() / 2,
                           delivery))
               .dial(hello));

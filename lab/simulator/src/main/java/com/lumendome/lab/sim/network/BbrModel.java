@@ -16,6 +16,9 @@ final class BbrModel {
   /** Room for segments that the sender's card and the receiver's acknowledgements gather. */
   private static final int SPARE_SEGMENTS = 6;
 
+  /** Linux widens the window for acknowledgements that come in batches, by this long at most. */
+  private static final long MOST_BATCH_US = 100_000;
+
   private static final double STARTUP_GAIN = 2.885;
   private static final double[] PROBE_GAINS = {1.25, 0.75, 1, 1, 1, 1, 1, 1};
 
@@ -27,6 +30,7 @@ final class BbrModel {
   }
 
   private final long roundTripUs;
+  private final long batchUs;
 
   /** The best rate seen in each of the last rounds, in segments a microsecond. */
   private final double[] rates = new double[10];
@@ -60,13 +64,15 @@ final class BbrModel {
       boolean starved,
       int inFlight) {}
 
-  BbrModel(long roundTripUs) {
+  /** It is told how long the path's batches are, which Linux learns within a few rounds. */
+  BbrModel(long roundTripUs, long batchUs) {
+    this.batchUs = Math.min(batchUs, MOST_BATCH_US);
     this.roundTripUs = roundTripUs;
   }
 
   /** A new model, which has only this one's window to go by. */
   BbrModel restarted(long smoothRoundTripUs, long delivered) {
-    BbrModel fresh = new BbrModel(roundTripUs);
+    BbrModel fresh = new BbrModel(roundTripUs, batchUs);
     fresh.mode = Mode.STARTUP;
     fresh.window = window;
     fresh.pacingRate = STARTUP_GAIN * window / smoothRoundTripUs;
@@ -110,7 +116,7 @@ final class BbrModel {
         };
     pacingRate = mode == Mode.STARTUP ? Math.max(pacingRate, gain * rate) : gain * rate;
     int target =
-        (int) ((mode == Mode.PROBE ? 2 : STARTUP_GAIN) * rate * roundTripUs) + SPARE_SEGMENTS;
+        (int) ((mode == Mode.PROBE ? 2 : STARTUP_GAIN) * rate * roundTripUs + rate * batchUs) + SPARE_SEGMENTS;
     if (conserving) {
       window = Math.max(window, sample.inFlight + sample.acked);
     } else if (mode != Mode.STARTUP) {

@@ -24,6 +24,11 @@ public interface Carrier {
   /** On the viewer's lane: when a message that is sent now arrives, if the site is not cut off. */
   long upUs(long nowUs);
 
+  /** See {@link com.lumendome.player.Dialer.Connection#recordBytes}. */
+  default int recordBytes() {
+    return 0;
+  }
+
   /** This and the rest are on the site's lane. */
   void send(List<SiteMessage> burst);
 

@@ -7,10 +7,12 @@ import com.lumendome.lab.link.AccessLink;
 import com.lumendome.lab.sim.Host;
 import com.lumendome.lab.sim.Outages.Way;
 import com.lumendome.lab.sim.SiteProgram;
+import com.lumendome.player.Dialer;
 import com.lumendome.protocol.SiteCodec;
 import com.lumendome.protocol.SiteMessage;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A path on which each packet meets the site's queue, the round trip and the viewer's own link. */
 public final class PacketCarrier implements Carrier, TcpSender.Route {
@@ -23,6 +25,11 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
   /** The viewer's side gives up after as many. */
   private static final int MAX_TRIES = 8;
 
+  /** The way down the viewer's link; see {@link AccessLink#down}. */
+  public interface Downlink {
+    long down(double wireBytes, long atUs);
+  }
+
   private final SiteProgram edge;
   private final Host host;
   private final long oneWayUs;
@@ -33,18 +40,22 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
   private final AccessLink atSite;
   private final AccessLink atViewer;
 
+  private final Downlink downlink;
+
   private long unwrittenBytes;
   private int sentInLife = -1;
 
+  /** Without a {@code shared} downlink, the connection has the link's queue to itself. */
   public PacketCarrier(
-      SiteProgram edge, Host host, Supplier<AccessLink> links, long oneWayUs, Delivery delivery) {
+      SiteProgram edge, Host host, Supplier<AccessLink> links, @Nullable Downlink shared, long oneWayUs, Delivery delivery) {
     this.edge = edge;
     this.host = host;
     this.oneWayUs = oneWayUs;
     this.delivery = delivery;
     atSite = links.get();
     atViewer = links.get();
-    sender = new TcpSender(host, this, 2 * oneWayUs, edge.wireBytesPerSecond());
+    downlink = shared == null ? atSite::down : shared;
+    sender = new TcpSender(host, this, 2 * oneWayUs, atSite.batchUs(), edge.wireBytesPerSecond());
   }
 
   @Override
@@ -80,16 +91,29 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
     host.later(
         turnToWrite(bytes),
         () -> {
-          int overhead = TLS_RECORD_BYTES;
-          for (SiteMessage message : burst) {
-            sender.write(
-                SiteCodec.size(message) + WEBSOCKET_HEAD_BYTES + overhead,
-                atUs -> delivery.messages(List.of(message), new long[] {atUs}));
-            overhead = 0;
-          }
+          write(burst, TLS_RECORD_BYTES + bytes + burst.size() * WEBSOCKET_HEAD_BYTES);
           unwrittenBytes -= bytes;
           sender.push();
         });
+  }
+
+  /** Records are modelled only with batches, where two that arrive together look like gigabits. */
+  @Override
+  public int recordBytes() {
+    return atViewer.batchUs() == 0 ? 0 : Dialer.TLS_RECORD_BYTES;
+  }
+
+  /** A message can be read once the record in which it ends is whole. */
+  private void write(List<SiteMessage> burst, int burstBytes) {
+    int record = Math.max(1, recordBytes());
+    int endsAt = TLS_RECORD_BYTES;
+    int written = 0;
+    for (SiteMessage message : burst) {
+      endsAt += SiteCodec.size(message) + WEBSOCKET_HEAD_BYTES;
+      int readableAt = Math.min(burstBytes, Math.ceilDiv(endsAt, record) * record);
+      sender.write(readableAt - written, atUs -> delivery.messages(List.of(message), new long[] {atUs}));
+      written = readableAt;
+    }
   }
 
   @Override
@@ -134,7 +158,7 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
     if (leftUs == LOST || host.outages().cut(Way.TO_VIEWERS, leftUs)) {
       return LOST;
     }
-    return atSite.down(wireBytes, leftUs + oneWayUs);
+    return downlink.down(wireBytes, leftUs + oneWayUs);
   }
 
   @Override

@@ -123,6 +123,11 @@ public final class Pipe {
     }
 
     @Override
+    public int recordBytes() {
+      return carrier.recordBytes();
+    }
+
+    @Override
     public void send(ViewerMessage message) {
       up(() -> siteEnd.receive(message));
     }

@@ -87,13 +87,13 @@ final class TcpSender {
   private boolean probed;
   private int timeouts;
 
-  TcpSender(Host host, Route route, long roundTripUs, double maxBytesPerSecond) {
+  TcpSender(Host host, Route route, long roundTripUs, long batchUs, double maxBytesPerSecond) {
     this.maxBytesPerSecond = maxBytesPerSecond;
     this.host = host;
     this.route = route;
     this.roundTripUs = roundTripUs;
     smoothRoundTripUs = roundTripUs;
-    bbr = new BbrModel(roundTripUs);
+    bbr = new BbrModel(roundTripUs, batchUs);
   }
 
   /** Adds a message. {@code arrival} is told, ahead of time, when the viewer can read it. */
