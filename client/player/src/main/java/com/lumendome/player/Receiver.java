@@ -189,6 +189,7 @@ final class Receiver {
       bidding.sought();
     }
     connection.delivered = true;
+    failover.baseCame(piece.payload().length(), nowUs);
     if (piece.segment() <= missing) {
       failover.fed(connection, nowUs);
     }

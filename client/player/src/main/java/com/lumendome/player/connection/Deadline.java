@@ -1,5 +1,6 @@
 package com.lumendome.player.connection;
 
+import com.lumendome.media.Grid;
 import com.lumendome.player.buffer.PartialBase;
 import com.lumendome.player.clock.ThreadLateness;
 import com.lumendome.player.connection.SiteConnection.State;
@@ -14,6 +15,10 @@ public final class Deadline {
   /** Assumed until one is measured. */
   private static final long USUAL_ROUND_TRIP_US = 100_000;
 
+  /** From a start or a seek until its second segment is due. */
+  private static final long START_US = Hedge.HORIZON_US + Grid.SEGMENT_US;
+
+  private final BaseProgress progress = new BaseProgress();
   private final LinkMeter meter;
   private final ThreadLateness lag;
   private final PartialBase partial;
@@ -44,6 +49,11 @@ public final class Deadline {
   /** The viewer's link is still carrying what a site sent before it was let go. */
   public void linkBusy(long atUs) {
     busyAtUs = atUs;
+  }
+
+  /** Takes the bytes of a piece of base layer, also of one that another site has sent already. */
+  public void baseCame(int bytes, long atUs) {
+    progress.add(bytes, atUs);
   }
 
   /** Takes how long the player can go on without more base layer. */
@@ -88,10 +98,23 @@ public final class Deadline {
   }
 
   /**
-   * Whether a second copy of a segment costs the link less time than asking a site anew would. The
+   * Whether a second site should send beside one that is feeding. Bursts cannot show that the link
+   * has room for it, since one that delivers in batches looks fast in each. So it takes a segment
+   * that would come too late at the last second's pace. Copies count towards that pace, or two sites
+   * that share a slow link would keep each other needed. A start has no pace to go by.
+   */
+  public boolean needsSecondCopy() {
+    long leftUs = Math.max(inHandUs, BaseProgress.WINDOW_US);
+    boolean tooSlow =
+        (double) progress.bytes(nowUs) * leftUs / BaseProgress.WINDOW_US < partial.missingBytes();
+    return linkCarriesTwo() && (tooSlow || nowUs - begunAtUs < START_US);
+  }
+
+  /**
+   * Whether, by its bursts, a second copy of a segment costs the link less time than asking a site anew would. The
    * round trip is left out, since on a thin link it is mostly the wait behind the first copy.
    */
-  public boolean linkCarriesTwo() {
+  boolean linkCarriesTwo() {
     return meter.timedBytesPerSecond() > 0 && linkUs(partial.segmentBytes()) <= Hedge.PATIENCE_US;
   }
 

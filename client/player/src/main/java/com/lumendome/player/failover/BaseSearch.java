@@ -142,7 +142,7 @@ public final class BaseSearch {
             new Hedge.Outlook(
                 slackUs,
                 motive != Motive.NONE,
-                deadline.linkCarriesTwo(),
+                deadline.needsSecondCopy(),
                 deadline.roundTripUs(),
                 deadline.lateUs(),
                 candidates.stream().map(Candidate::source).collect(toList())));

@@ -283,6 +283,10 @@ public final class Failover {
     }
   }
 
+  public void baseCame(int bytes, long nowUs) {
+    deadline.baseCame(bytes, nowUs);
+  }
+
   public void linkBusy(long nowUs) {
     deadline.linkBusy(nowUs);
   }
@@ -381,7 +385,7 @@ public final class Failover {
             != null;
   }
 
-  /** A second site stays until play is safe, unless its bytes would hold up the playing one's. */
+  /** A second site stays for one whole segment, and longer only while its copies are needed. */
   private boolean isNeeded(SiteConnection other, SiteConnection playing) {
     if (policy.motive().isLoss() || deadline.isSilent(playing)) {
       return true;
@@ -395,7 +399,7 @@ public final class Failover {
         // Until a whole segment has come, a slow link cannot be told from a new connection.
         || deadline.awaits(other.hello.playhead().baseFrom())
         || deadline.isOverdue(playing)
-        || deadline.linkCarriesTwo();
+        || deadline.needsSecondCopy();
   }
 
   private void play(SiteConnection connection, long nowUs) {
