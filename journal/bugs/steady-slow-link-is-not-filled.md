@@ -1,4 +1,4 @@
-# Viewers on steady links of 2 Mbps stall in mid-play (open)
+# Viewers on steady links of 2 Mbps stall in mid-play
 
 **Found by** the [release checks](../release-checks-0.7.md) of 0.7.0. [Late starts](../late-starts.md) has earlier, milder runs.
 
@@ -13,9 +13,15 @@
 
 A run beside other work missed 159 of 1,800, and one of `e255be7b3` on six idle cores missed 12 of 1,832. The simulator misses none, and nor did one run on the `kernel` network, where TCP does not meet the viewer's rate.
 
-**The cause is not known.** One viewer's record was read. Its base layers came every 1.1 to 1.3 s, all from one site, while beats on the same connection were hardly delayed. So its link seems to have had no queue, and the site or its TCP sent too slowly. The shapers dropped no packet.
+**A wrong guess.** One viewer's base layers came every 1.1 to 1.3 s, all from one site, while beats on the same connection were hardly delayed. So the site or its TCP seemed to send too slowly.
 
-**Test.** None; it needs real sockets. This scenario repeats it, with `lumen run FILE --network packet`:
+**The cause** was found by an independent model reviewer. The lab's connections did not tell their player that TLS hands over whole records, as the headset's and the browser's do. So a beat and a piece in one record were timed at 2 Gbps, which the viewing records gave as `mtp`. By that rate the player [kept a second site sending](second-site-halves-batched-slow-link.md), and each got half of the link.
+
+**The fix.** The player was mended first, since real links with batches deceive it in the same way. `CrowdSocket` now states its records, and `EmulatedViewerLink` passes that on where the network applies the viewer's link. A link that is only emulated times each message by itself, so it needs no allowance.
+
+**What it costs.** Nothing in the product. Figures from the `packet` network with TLS may change, since sites now hear slow links' true rates.
+
+**Tests.** `SimulatedViewerTest.aPlayerLearnsOfRecordsOnlyWhereTheNetworkAppliesItsLink`, and `BatchedLinkTest` for the stall. This scenario showed it on real sockets, with `lumen run FILE --network packet`:
 
 ```yaml
 name: slow-links

@@ -37,6 +37,7 @@ class SimulatedViewerTest implements Sockets, Dialer.Connection, Predictor {
   private final List<String> calls = new ArrayList<>();
   private final Set<Long> sittings = new HashSet<>();
   private final List<Pose> observed = new ArrayList<>();
+  private boolean networkAppliesLink;
 
   @Test
   void aViewerForARealClusterNeverRepeatsAViewing() {
@@ -107,6 +108,27 @@ class SimulatedViewerTest implements Sockets, Dialer.Connection, Predictor {
     assertThat(link.poll(114_000)).isNull();
     assertThat(link.poll(999_999).atUs()).isCloseTo(10_000 + 104_700, within(50L));
     assertThat(link.poll(999_999).atUs()).isCloseTo(10_000 + 209_400, within(50L));
+  }
+
+  @Test
+  void aPlayerLearnsOfRecordsOnlyWhereTheNetworkAppliesItsLink() {
+    EmulatedViewerLink link = link();
+    Dialer.Connection connection = link.dial("A", "t", HELLO);
+    link.release(1_000_000);
+
+    assertThat(connection.recordBytes()).isZero();
+    networkAppliesLink = true;
+    assertThat(connection.recordBytes()).isEqualTo(Dialer.TLS_RECORD_BYTES);
+  }
+
+  @Override
+  public boolean includeOwnLink() {
+    return networkAppliesLink;
+  }
+
+  @Override
+  public int recordBytes() {
+    return Dialer.TLS_RECORD_BYTES;
   }
 
   private EmulatedViewerLink link() {
