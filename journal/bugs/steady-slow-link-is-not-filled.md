@@ -19,6 +19,8 @@ A run beside other work missed 159 of 1,800, and one of `e255be7b3` on six idle 
 
 **The fix.** The player was mended first, since real links with batches deceive it in the same way. `CrowdSocket` now states its records, and `EmulatedViewerLink` passes that on where the network applies the viewer's link. A link that is only emulated times each message by itself, so it needs no allowance.
 
+With 16 such viewers, no record gives the link as over 200 Mbps any more. Two runs still missed 17 of 278 deadlines on two cores and 5 of 288 on three, which the whole cluster and the crowd shared. Those that the checker listed were late starts. The scenario below was not run again.
+
 **What it costs.** Nothing in the product. Figures from the `packet` network with TLS may change, since sites now hear slow links' true rates.
 
 **Tests.** `SimulatedViewerTest.aPlayerLearnsOfRecordsOnlyWhereTheNetworkAppliesItsLink`, and `BatchedLinkTest` for the stall. This scenario showed it on real sockets, with `lumen run FILE --network packet`:
