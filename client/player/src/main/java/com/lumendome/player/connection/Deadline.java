@@ -100,8 +100,8 @@ public final class Deadline {
   /**
    * Whether a second site should send beside one that is feeding. Bursts cannot show that the link
    * has room for it, since one that delivers in batches looks fast in each. So it takes a segment
-   * that would come too late at the last second's pace. Copies count towards that pace, or two sites
-   * that share a slow link would keep each other needed. A start has no pace to go by.
+   * that would come too late at the last second's pace. Copies count towards that pace, or two
+   * sites that share a slow link would keep each other needed. A start has no pace to go by.
    */
   public boolean needsSecondCopy() {
     long leftUs = Math.max(inHandUs, BaseProgress.WINDOW_US);
@@ -111,8 +111,9 @@ public final class Deadline {
   }
 
   /**
-   * Whether, by its bursts, a second copy of a segment costs the link less time than asking a site anew would. The
-   * round trip is left out, since on a thin link it is mostly the wait behind the first copy.
+   * Whether, by its bursts, a second copy of a segment costs the link less time than asking a site
+   * anew would. The round trip is left out, since on a thin link it is mostly the wait behind the
+   * first copy.
    */
   boolean linkCarriesTwo() {
     return meter.timedBytesPerSecond() > 0 && linkUs(partial.segmentBytes()) <= Hedge.PATIENCE_US;

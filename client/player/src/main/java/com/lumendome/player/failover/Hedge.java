@@ -56,7 +56,8 @@ public final class Hedge {
    *
    * @param slackUs until the next missing base layer must begin to arrive
    * @param moving the player wants another site whatever its slack
-   * @param fastLink the link seems to have room for a second copy of the base layer, and one copy is not known to be in time
+   * @param fastLink the link seems to have room for a second copy of the base layer, and one copy
+   *     is not known to be in time
    * @param lateUs how far behind the player's own thread runs, which each round trip waits for
    * @param sources the best first
    */

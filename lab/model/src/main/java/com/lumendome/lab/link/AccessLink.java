@@ -28,7 +28,8 @@ public final class AccessLink {
   }
 
   /** One that hands over what has crossed only at every multiple of {@code batchUs}, unless 0. */
-  public AccessLink(LinkTrace trace, long joinUs, double byteScale, double lossPct, long batchUs, long seed) {
+  public AccessLink(
+      LinkTrace trace, long joinUs, double byteScale, double lossPct, long batchUs, long seed) {
     this.batchUs = batchUs;
     this.trace = trace;
     this.joinUs = joinUs;

@@ -47,7 +47,12 @@ record LinkRecipe(
             .find("loss_pct")
             .map(range -> Range.read(range, 0, LinkConditions.MAX_LOSS_PCT))
             .orElse(new Range(0, 0)),
-        Math.round(1e3 * block.find("batch_ms").map(ms -> ms.number(0, LinkConditions.MAX_BATCH_MS)).orElse(0.0)),
+        Math.round(
+            1e3
+                * block
+                    .find("batch_ms")
+                    .map(ms -> ms.number(0, LinkConditions.MAX_BATCH_MS))
+                    .orElse(0.0)),
         files.stream().map(file -> LinkTraceFiles.read(file.path())).toList(),
         wifi,
         block.find("dropout_every_s").map(s -> s.number(0.1, 86_400)).orElse(10.0),

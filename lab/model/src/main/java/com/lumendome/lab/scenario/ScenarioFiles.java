@@ -124,7 +124,8 @@ public final class ScenarioFiles {
             .print(Files.newBufferedWriter(file))) {
       boolean clean = scenario.viewers().stream().allMatch(viewer -> viewer.conditions().clean());
       List<String> header = new ArrayList<>(ViewersFile.COLUMNS);
-      header.addAll(clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s", "batch_ms"));
+      header.addAll(
+          clean ? List.of() : List.of("loss_pct", "link_trace", "link_start_s", "batch_ms"));
       out.printRecord(header);
       for (Viewer viewer : scenario.viewers()) {
         List<String> cells =

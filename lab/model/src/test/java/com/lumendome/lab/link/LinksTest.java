@@ -94,7 +94,12 @@ class LinksTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"wifi: true, dropout_every_s: 2", "link_trace: [link]", "loss_pct: [1, 2]", "batch_ms: 102.4"})
+      strings = {
+        "wifi: true, dropout_every_s: 2",
+        "link_trace: [link]",
+        "loss_pct: [1, 2]",
+        "batch_ms: 102.4"
+      })
   void generatedLinksSurviveBeingSpeltOut(String keys) throws IOException {
     read("2|2|10");
     String head = "name: t\nseed: 1\nduration_s: 9\n";

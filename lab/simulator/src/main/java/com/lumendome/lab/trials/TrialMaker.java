@@ -31,7 +31,9 @@ final class TrialMaker {
   /** Earlier seeds keep the schedules that they are known by. */
   private static final long FIRST_BATCHED_SEED = 5_000_000_000L;
 
-  /** Wi-Fi's usual beacon interval. A device that saves power wakes for each, or for every third. */
+  /**
+   * Wi-Fi's usual beacon interval. A device that saves power wakes for each, or for every third.
+   */
   private static final long BEACON_US = 102_400;
 
   private static final int SHOW_SECONDS = 60;
@@ -236,17 +238,21 @@ final class TrialMaker {
 
   private Scenario.Viewer viewer(String id, String site, String show) {
     boolean late = oneIn(wild || stormy ? 2 : 4);
-    Scenario.Viewer viewer = new Scenario.Viewer(
-        id,
-        site,
-        show,
-        random.nextLong(!late ? 1_000_000 : stormy ? DURATION_US * 3 / 4 : DURATION_US / 2),
-        random.nextInt(30_000) * 1_000L,
-        oneIn(5) ? random.nextLong(3_000_000, DURATION_US) : DURATION_US,
-        pick(wild ? List.of(1.0, 1.6, 3.0, 25.0, 200.0, 1000.0) : List.of(10.0, 25.0, 50.0, 200.0)),
-        random.nextLong(10, wild ? 301 : 81) * 1_000,
-        head(random.nextInt(HEADS)),
-        conditions());
+    Scenario.Viewer viewer =
+        new Scenario.Viewer(
+            id,
+            site,
+            show,
+            random.nextLong(!late ? 1_000_000 : stormy ? DURATION_US * 3 / 4 : DURATION_US / 2),
+            random.nextInt(30_000) * 1_000L,
+            oneIn(5) ? random.nextLong(3_000_000, DURATION_US) : DURATION_US,
+            pick(
+                wild
+                    ? List.of(1.0, 1.6, 3.0, 25.0, 200.0, 1000.0)
+                    : List.of(10.0, 25.0, 50.0, 200.0)),
+            random.nextLong(10, wild ? 301 : 81) * 1_000,
+            head(random.nextInt(HEADS)),
+            conditions());
     return seed >= FIRST_BATCHED_SEED && batches.nextInt(4) == 0 ? batched(viewer) : viewer;
   }
 
@@ -264,7 +270,8 @@ final class TrialMaker {
         slow ? batches.nextDouble(1.8, 5) : it.linkMbps(),
         it.rttUs(),
         it.trace(),
-        new LinkConditions(own.lossPct(), own.trace(), batches.nextLong(20_000, (wild ? 3 : 1) * BEACON_US)));
+        new LinkConditions(
+            own.lossPct(), own.trace(), batches.nextLong(20_000, (wild ? 3 : 1) * BEACON_US)));
   }
 
   /** A tame link loses up to 1% of packets, or drops out for up to 300 ms. */

@@ -44,7 +44,8 @@ class BatchedLinkTest {
     return run.verdict().promises().get("base_deadline").violations();
   }
 
-  private static Simulation.Checked play(double mbps, double batchMs, Path folder) throws IOException {
+  private static Simulation.Checked play(double mbps, double batchMs, Path folder)
+      throws IOException {
     String yaml =
         """
         name: test
@@ -56,6 +57,6 @@ class BatchedLinkTest {
             .formatted(mbps, batchMs);
     Scenario scenario = ScenarioReader.read(Files.writeString(folder.resolve("s.yaml"), yaml));
     return new Simulation(scenario, new SimulationSettings(new LumenPolicy(), 1, 1), ASSETS)
-            .check(folder.resolve("run"));
+        .check(folder.resolve("run"));
   }
 }

@@ -116,7 +116,8 @@ final class BbrModel {
         };
     pacingRate = mode == Mode.STARTUP ? Math.max(pacingRate, gain * rate) : gain * rate;
     int target =
-        (int) ((mode == Mode.PROBE ? 2 : STARTUP_GAIN) * rate * roundTripUs + rate * batchUs) + SPARE_SEGMENTS;
+        (int) ((mode == Mode.PROBE ? 2 : STARTUP_GAIN) * rate * roundTripUs + rate * batchUs)
+            + SPARE_SEGMENTS;
     if (conserving) {
       window = Math.max(window, sample.inFlight + sample.acked);
     } else if (mode != Mode.STARTUP) {

@@ -47,7 +47,12 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
 
   /** Without a {@code shared} downlink, the connection has the link's queue to itself. */
   public PacketCarrier(
-      SiteProgram edge, Host host, Supplier<AccessLink> links, @Nullable Downlink shared, long oneWayUs, Delivery delivery) {
+      SiteProgram edge,
+      Host host,
+      Supplier<AccessLink> links,
+      @Nullable Downlink shared,
+      long oneWayUs,
+      Delivery delivery) {
     this.edge = edge;
     this.host = host;
     this.oneWayUs = oneWayUs;
@@ -111,7 +116,8 @@ public final class PacketCarrier implements Carrier, TcpSender.Route {
     for (SiteMessage message : burst) {
       endsAt += SiteCodec.size(message) + WEBSOCKET_HEAD_BYTES;
       int readableAt = Math.min(burstBytes, Math.ceilDiv(endsAt, record) * record);
-      sender.write(readableAt - written, atUs -> delivery.messages(List.of(message), new long[] {atUs}));
+      sender.write(
+          readableAt - written, atUs -> delivery.messages(List.of(message), new long[] {atUs}));
       written = readableAt;
     }
   }

@@ -6,8 +6,8 @@ import java.util.Map;
 
 /**
  * The queue of one viewer's link, in which the packets of all its sites meet. Lanes share no state,
- * so each site's lane has a copy, and hears of the others' packets by way of the viewer's lane. That
- * takes a few milliseconds, which a link that delivers in batches hides.
+ * so each site's lane has a copy, and hears of the others' packets by way of the viewer's lane.
+ * That takes a few milliseconds, which a link that delivers in batches hides.
  */
 public final class ViewerQueue {
   private final Lane viewer;
