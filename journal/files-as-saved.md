@@ -16,3 +16,5 @@
 **A first idea that was wrong.** For a [half-written table](bugs/half-written-ranges.md), an address that the new table lacks was to keep its old answer. But a cut table can answer wrongly, by a wider range, so it is ranges that linger.
 
 A set list is read line by line, so a quoted cell with a line break is refused. In return, typed and saved lines can be mixed.
+
+**What a second try found.** The first reader took only the title's column from a heading. Of 46 rewritten copies of one set list, that with its columns reversed was refused, and a column of lengths would have passed for ends. The heading now names all three.

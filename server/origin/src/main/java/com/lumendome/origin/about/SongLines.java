@@ -46,8 +46,15 @@ final class SongLines {
   private static final Pattern TITLE_HEADING =
       Pattern.compile("(?i)(?:(?:song|track)[ _])?(?:title|name)|song");
 
+  private static final Pattern START_HEADING = Pattern.compile("(?i)(?:start|begin|from)s?(?:[ _]time)?");
+  private static final Pattern END_HEADING = Pattern.compile("(?i)(?:ends?|stop|until|to)(?:[ _]time)?");
+
   private boolean begun;
+
+  // Each is -1 unless a heading names it.
   private int titleColumn = -1;
+  private int startColumn = -1;
+  private int endColumn = -1;
 
   /** Empty for a comment, a heading or a blank row. */
   Optional<Entry> read(int number, String text) {
@@ -74,6 +81,8 @@ final class SongLines {
       int column = indexOf(names, name -> TITLE_HEADING.matcher(name.strip()).matches());
       if (names.size() > 1 && column >= 0) {
         titleColumn = column;
+        startColumn = indexOf(names, name -> START_HEADING.matcher(name.strip()).matches());
+        endColumn = indexOf(names, name -> END_HEADING.matcher(name.strip()).matches());
         return;
       }
     }
@@ -107,14 +116,18 @@ final class SongLines {
   private Entry row(int number, String text, char delimiter) {
     List<String> cells = new ArrayList<>();
     CsvRows.read(Reader.of(text), delimiter, number, (_, row) -> cells.addAll(row));
-    int start = indexOf(cells, TIME_CELL.asMatchPredicate());
+    int start = startColumn >= 0 ? startColumn : indexOf(cells, TIME_CELL.asMatchPredicate());
     Matcher from = TIME_CELL.matcher(cell(cells, start));
     if (!from.matches()) {
       throw unknownForm();
     }
-    String next = cell(cells, start + 1);
+    int end = startColumn >= 0 || endColumn >= 0 ? endColumn : start + 1;
+    String next = cell(cells, end);
     Matcher until = TIME_CELL.matcher(next);
-    boolean hasEnd = start + 1 != titleColumn && until.matches();
+    boolean hasEnd = end != titleColumn && until.matches();
+    if (endColumn >= 0 && !hasEnd && !next.isEmpty()) {
+      throw new BadInputException("an end is like 8:45, not '" + next + "'");
+    }
     int before = indexOf(cells.subList(0, start), cell -> !cell.matches("[0-9]{0,3}\\.?"));
     int after = start + (hasEnd || next.isEmpty() ? 2 : 1);
     int title = titleColumn >= 0 ? titleColumn : before >= 0 ? before : after;
@@ -129,7 +142,7 @@ final class SongLines {
     }
     Entry entry =
         entry(number, cells.get(title), from, hasEnd ? until.group("from") : from.group("until"));
-    return title < start ? startAfterTitle(entry) : entry;
+    return title < start && startColumn < 0 ? startAfterTitle(entry) : entry;
   }
 
   /** A record's sleeve has the same form, with the songs' lengths. */
