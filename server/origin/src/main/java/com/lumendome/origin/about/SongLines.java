@@ -46,8 +46,10 @@ final class SongLines {
   private static final Pattern TITLE_HEADING =
       Pattern.compile("(?i)(?:(?:song|track)[ _])?(?:title|name)|song");
 
-  private static final Pattern START_HEADING = Pattern.compile("(?i)(?:start|begin|from)s?(?:[ _]time)?");
-  private static final Pattern END_HEADING = Pattern.compile("(?i)(?:ends?|stop|until|to)(?:[ _]time)?");
+  private static final Pattern START_HEADING =
+      Pattern.compile("(?i)(?:start|begin|from)s?(?:[ _]time)?");
+  private static final Pattern END_HEADING =
+      Pattern.compile("(?i)(?:ends?|stop|until|to)(?:[ _]time)?");
 
   private boolean begun;
 

@@ -53,7 +53,12 @@ class SetListTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"Title,End,Start\nA,1:00,0:05", "Start time;Length;Song\n0:05;0:55;A", "Song,Length,From\nA,0:55,0:05"})
+  @ValueSource(
+      strings = {
+        "Title,End,Start\nA,1:00,0:05",
+        "Start time;Length;Song\n0:05;0:55;A",
+        "Song,Length,From\nA,0:55,0:05"
+      })
   void aHeadingSaysWhichTimeIsWhich(String text) {
     assertThat(SetList.parse(text, 60)).containsExactly(new Song("A", 5, 60));
   }
