@@ -140,7 +140,7 @@ class RouterTest {
     loads.put("m0", new SiteLoad(true, 12, 0));
     loads.put("m1", new SiteLoad(dead, 0, 0));
     down.add(dead ? "m1" : "nobody");
-    run(8);
+    run(6);
 
     assertThat(IntStream.range(0, 10))
         .map(_ -> router.route(new ViewerPlace.Near("m0"), SHOW, nowUs).sites().getFirst())

@@ -3,7 +3,9 @@ package com.lumendome.lab.fuzz;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
+import java.util.stream.Stream;
 import com.lumendome.edge.viewings.archive.ViewingsDoor;
 import com.lumendome.host.Json;
 import com.lumendome.origin.storage.CopyLabel;
@@ -36,9 +38,12 @@ final class NodeTargets {
       "msd":300,"played_ms":8,"bsa":1,"bsda":40,"last_stall":5,"quality_db":36.5,"moves":0,\
       "refusals":0,"pt":7,"mtp":null,"end":"left","cause":null}
       """;
-  private static final String ERASURE =
-      "{\"kind\":\"CloseGenerations\",\"show\":\"%s\",\"held\":[7],\"count\":0,\"era\":\"e\"}"
-          .formatted("ab".repeat(32));
+  private static final List<byte[]> ERASURES =
+      Stream.of(
+              "{\"kind\":\"EraseShow\",\"show\":\"%s\",\"generation\":7,\"era\":\"e\"}",
+              "{\"kind\":\"CloseGenerations\",\"show\":\"%s\",\"held\":[7],\"count\":0,\"era\":\"e\"}")
+          .map(it -> it.formatted("ab".repeat(32)).getBytes(UTF_8))
+          .toList();
 
   private NodeTargets() {}
 
@@ -51,7 +56,7 @@ final class NodeTargets {
             VIEWING.formatted("ann", SHOW) + VIEWING.formatted("bob", SHOW),
             input -> ViewingsDoor.file(own, input)),
         target("viewing-query", "ann & b+b\nencore%20\n17", ViewingsDoor::query),
-        target("erasures", ERASURE, NodeTargets::erasure),
+        new Target("erasures", ERASURES, NodeTargets::erasure),
         target(
             "marks-of-age",
             "{\"heads\":{\"5\":{\"-7\":3},\"9\":{\"-7\":4,\"8\":1}}}",
@@ -72,10 +77,12 @@ final class NodeTargets {
 
   /** A change that is refused leaves all as it was. */
   private static void erasure(byte[] input) {
-    MemoryLog log = new MemoryLog();
-    ErasureSummary before = Erasures.in(log).summary();
-    if (log.propose(Erasures.KIND, input).join() instanceof Outcome.Refused) {
-      assertThat(Erasures.in(log).summary()).isEqualTo(before);
+    for (Format format : List.of(Format.OF_0_7, Format.OF_0_8)) {
+      MemoryLog log = new MemoryLog().beginIn(format);
+      ErasureSummary before = Erasures.in(log).summary();
+      if (log.propose(Erasures.KIND, input).join() instanceof Outcome.Refused) {
+        assertThat(Erasures.in(log).summary()).isEqualTo(before);
+      }
     }
   }
 

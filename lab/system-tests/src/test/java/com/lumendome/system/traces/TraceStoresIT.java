@@ -26,6 +26,7 @@ import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
 import com.lumendome.traces.server.DeleteRequest;
+import com.lumendome.traces.server.DeleteAnswer;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -545,9 +546,11 @@ class TraceStoresIT {
     rig.start(rig.stores());
     assertThat(save(chunk("bob", 0)).join()).isEqualTo(UploadResult.SAVED);
     assertThat(viewers()).containsExactly("ann", "bob");
-    call("traces1", "DELETE", path);
+    assertThat(Json.read(call("traces1", "DELETE", path), DeleteAnswer.class).chunks()).isEqualTo(2);
     assertThat(save(chunk("cyd", 0)).join()).isEqualTo(UploadResult.SAVED);
-    call("traces2", "DELETE", path);
+    for (String store : rig.stores()) {
+      assertThat(Json.read(call(store, "DELETE", path), DeleteAnswer.class).chunks()).as("a repeat counts no later chunk").isZero();
+    }
     assertThat(viewers()).containsExactly("cyd");
     assertThat(deleteOverHttp(SHOW)).isEqualTo(9_000_001);
   }

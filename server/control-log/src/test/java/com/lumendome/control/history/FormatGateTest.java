@@ -80,7 +80,7 @@ class FormatGateTest {
     commit(LogChange.newTerm(-1, List.of("r1")));
     FormatGate.pass(this::propose).join().orThrow();
 
-    assertThat(state.has(Format.OF_0_7)).isTrue();
+    assertThat(state.has(Format.NEWEST)).isTrue();
     assertThat(state.part(FormatGate.KIND).isMidUpgradeTo(Format.NEWEST)).isFalse();
     assertThat(state.part(Onlooker.KIND).seen).isEmpty();
   }

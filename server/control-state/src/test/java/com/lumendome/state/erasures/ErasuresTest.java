@@ -32,6 +32,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ErasuresTest {
   private static final Digest SHOW = Digest.of(new byte[1]);
@@ -192,10 +194,20 @@ class ErasuresTest {
   }
 
   @Test
-  void aPartedCopyHandsBansBackAndOnlyAsksAboutAShow() {
-    commit(log, new TakeOverStores(Set.of(7L), Map.of()), ANN);
+  void soDoesOneOfRelease07() throws IOException {
+    commit(log.beginIn(Format.OF_0_7), new TakeOverStores(Set.of(7L), Map.of()), ANN);
     delete(log, "second");
-    MemoryLog restored = new MemoryLog("ours");
+    Erasures loaded = throughASnapshot();
+    assertThat(loaded.summary()).isEqualTo(Erasures.in(log).summary());
+    assertThat(loaded.fingerprint()).isEqualTo(Erasures.in(log).fingerprint()).isNotZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OF_0_7", "OF_0_8"})
+  void aPartedCopyHandsBansBackAndOnlyAsksAboutAShow(Format format) {
+    commit(log.beginIn(format), new TakeOverStores(Set.of(7L), Map.of()), ANN);
+    delete(log, "second");
+    MemoryLog restored = new MemoryLog("ours").beginIn(format);
     for (Lost lost : Erasures.in(log).missingFrom(restored, 0)) {
       if (lost instanceof Repeat(byte[] change)) {
         restored.propose(Erasures.KIND, change).join().orThrow();
@@ -213,8 +225,12 @@ class ErasuresTest {
   }
 
   private static void delete(MemoryLog in, String nextEra) {
-    commit(in, new CloseGenerations(ID, Set.of(), nextEra, 0));
-    commit(in, secondStep(in));
+    if (in.has(Format.OF_0_8)) {
+      commit(in, new CloseGenerations(ID, Set.of(), nextEra, 0));
+      commit(in, secondStep(in));
+    } else {
+      commit(in, new EraseShow(ID, 1, nextEra));
+    }
   }
 
   private static EraseGenerations secondStep(MemoryLog in) {
@@ -228,7 +244,8 @@ class ErasuresTest {
   private Erasures throughASnapshot() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     Erasures.in(log).save(new DataOutputStream(bytes));
-    Erasures loaded = Erasures.in(new MemoryLog("ours"));
+    Format format = log.has(Format.OF_0_8) ? Format.OF_0_8 : Format.OF_0_7;
+    Erasures loaded = Erasures.in(new MemoryLog("ours").beginIn(format));
     loaded.load(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
     return loaded;
   }

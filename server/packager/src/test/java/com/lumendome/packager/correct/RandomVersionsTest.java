@@ -228,8 +228,9 @@ class RandomVersionsTest {
       String saleBefore = idOf(Objects.requireNonNull(sold));
       Authors notesBefore = stock(source).notes;
       return () -> {
-        if (stocks.containsKey(made) && Collections.disjoint(stock(made).codecs, codecs)) {
-          // With no show in common, two ways to the same content are two versions.
+        if (stocks.containsKey(made) && Collections.disjoint(stock(made).codecs, codecs)
+            && catalogue().named(TITLE).stream().noneMatch(it -> it.sellable() && it.sources().contains(film))) {
+          // With no show and no film in common, two ways to the same content are two versions.
           return;
         }
         List<Copy> copies = new ArrayList<>();

@@ -174,6 +174,10 @@ final class Group {
     commit(log -> change.proposeTo(log).join().orThrow());
   }
 
+  EntryName lastEntry() {
+    return new EntryName(Ancestry.NO_EPOCH, 1L + committed.size());
+  }
+
   private Erasures erasures() {
     LogCopy whole = new LogCopy();
     whole.follow();
@@ -349,7 +353,7 @@ final class Group {
     }
 
     private void onceSynced(Consumer<TraceStore> tell, Runnable next) {
-      EntryName last = new EntryName(Ancestry.NO_EPOCH, 1L + committed.size());
+      EntryName last = lastEntry();
       Set<String> told = new HashSet<>();
       unconfirmed.add(
           () -> {

@@ -27,11 +27,13 @@ import com.lumendome.traces.wire.Entry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -45,7 +47,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <ol>
  *   <li>A saved chunk is gone only if its copies were restored away, or if an erasure of its show
- *       was proposed by a delete that had not returned when its last saved upload began.
+ *       was proposed by a delete that had not returned when its upload began.
  *   <li>A chunk that was saved before a delete began is in no export after that has succeeded,
  *       unless a restore has lost the delete.
  * </ol>
@@ -57,10 +59,10 @@ class RandomBranchesTest {
   private static final class Uploaded {
     final Entry.Chunk chunk;
     long lastBeganUs;
-    long savedUploadBeganUs = Long.MIN_VALUE;
-    int savedIn;
     boolean saved;
-    boolean restoredAway;
+
+    /** Its saved copies that no restore has taken, with the start of each one's upload. */
+    final Map<Entry.Chunk, Long> copies = new HashMap<>();
 
     Uploaded(Entry.Chunk chunk) {
       this.chunk = chunk;
@@ -72,19 +74,20 @@ class RandomBranchesTest {
     final long beganUs;
     final List<Uploaded> covered;
 
-    /** The chunks, each in its generation, that two stores had when it began. */
-    final Set<Digest> onTwoStores;
+    /** The stores' disks when it began. */
+    final List<Ledger> disks;
 
+    Set<Integer> named = Set.of();
     long returnedUs = Long.MAX_VALUE;
     boolean proposed;
     @Nullable EntryName committedBy;
     boolean succeeded;
 
-    Deletion(Digest show, long beganUs, List<Uploaded> covered, Set<Digest> onTwoStores) {
+    Deletion(Digest show, long beganUs, List<Uploaded> covered, List<Ledger> disks) {
       this.show = show;
       this.beganUs = beganUs;
       this.covered = covered;
-      this.onTwoStores = onTwoStores;
+      this.disks = disks;
     }
   }
 
@@ -143,16 +146,14 @@ class RandomBranchesTest {
       Uploaded upload = again ? any(uploads) : uploads.getLast();
       long beganUs = group.nowUs;
       upload.lastBeganUs = beganUs;
-      int generation = group.relay.generation(upload.chunk.show(), upload.chunk.viewer());
+      Entry.Chunk copy = upload.chunk.inGeneration(group.relay.generation(upload.chunk.show(), upload.chunk.viewer()));
       group
           .upload(upload.chunk)
           .thenAccept(
               result -> {
-                if (result == UploadResult.SAVED && beganUs >= upload.savedUploadBeganUs) {
+                if (result == UploadResult.SAVED) {
                   upload.saved = true;
-                  upload.savedUploadBeganUs = beganUs;
-                  upload.savedIn = generation;
-                  upload.restoredAway = false;
+                  upload.copies.merge(copy, beganUs, Math::max);
                 }
               });
       group.run(0.005 * (1 + random.nextInt(30)));
@@ -207,17 +208,13 @@ class RandomBranchesTest {
     cluster.cutPower(nodes);
     // An answer that is on its way counts as given before the restore.
     group.run(0.05);
-    checkKept(copies().keySet());
+    List<Ledger> before = ledgers();
+    assertThat(uploads.stream().flatMap(this::owed))
+        .as("%s: saved, and not deleted since", story)
+        .allMatch(copy -> holders(before, copy) > 0);
     cluster.putBack(backups.get(backup), nodes);
-    // A copy of an earlier upload may be one that a delete covers.
-    Set<Digest> left =
-        STORES.stream()
-            .flatMap(store -> chunksAt(store).map(Chunks::id))
-            .collect(Collectors.toSet());
-    uploads.forEach(
-        it ->
-            it.restoredAway |=
-                it.saved && !left.contains(Chunks.id(it.chunk.inGeneration(it.savedIn))));
+    List<Ledger> left = ledgers();
+    uploads.forEach(it -> it.copies.keySet().removeIf(copy -> holders(left, copy) == 0));
     cluster.start(nodes);
     if (!cluster.within(2, cluster::works) && nodes.contains("r1")) {
       cluster.rebuild(random.nextBoolean() ? "r1" : null);
@@ -244,14 +241,7 @@ class RandomBranchesTest {
             show,
             group.nowUs,
             uploads.stream().filter(it -> it.saved && it.chunk.show().equals(show)).toList(),
-            STORES.stream()
-                .flatMap(this::chunksAt)
-                .collect(Collectors.groupingBy(Chunks::id, Collectors.counting()))
-                .entrySet()
-                .stream()
-                .filter(it -> it.getValue() >= 2)
-                .map(Map.Entry::getKey)
-                .collect(Collectors.toSet()));
+            ledgers());
     deletions.add(deletion);
     story.add("delete " + SHOWS.indexOf(show));
     try {
@@ -287,7 +277,8 @@ class RandomBranchesTest {
         watch();
         deletion.proposed |= change instanceof EraseGenerations;
         cluster.commit(change);
-        if (change instanceof EraseGenerations) {
+        if (change instanceof EraseGenerations erasure) {
+          deletion.named = erasure.generations();
           cluster.within(5, cluster.world.log("r1").read()::isDone);
           deletion.committedBy = cluster.world.log("r1").lastEntry();
         }
@@ -330,28 +321,25 @@ class RandomBranchesTest {
     return true;
   }
 
-  private void checkKept(Set<String> viewers) {
-    uploads.stream().filter(it -> it.saved).forEach(it -> checkKept(it, viewers));
-  }
-
   private void checkKept(Uploaded upload, Set<String> viewers) {
-    boolean covered =
-        deletions.stream()
-            .anyMatch(
-                it ->
-                    it.proposed
-                        && it.show.equals(upload.chunk.show())
-                        && upload.savedUploadBeganUs <= it.returnedUs);
-    if (!covered && !upload.restoredAway) {
+    if (owed(upload).findAny().isPresent()) {
       assertThat(viewers)
           .as("%s: saved, and not deleted since", story)
           .contains(upload.chunk.viewer());
     }
   }
 
+  /** Its copies that no delete may have taken. */
+  private Stream<Entry.Chunk> owed(Uploaded upload) {
+    return upload.copies.entrySet().stream()
+        .filter(copy -> deletions.stream().noneMatch(it -> it.proposed && it.show.equals(upload.chunk.show()) && copy.getValue() <= it.returnedUs))
+        .map(Map.Entry::getKey);
+  }
+
   /**
-   * A chunk that a restore had already taken may return from a lost branch. If the log has been
-   * rebuilt since the delete, nothing tells which of the two came first, and the chunk is kept.
+   * A chunk that a restore had already taken may return from a lost branch, in a generation that
+   * the delete could not name. If the log has been rebuilt since the delete, it is kept: that is
+   * the known bug of {@link LostBranchTest}.
    */
   private void checkGone(Deletion deletion, ControlLog log, List<Entry.Chunk> exported) {
     EntryName entry = deletion.committedBy;
@@ -365,10 +353,9 @@ class RandomBranchesTest {
             .filter(it -> it.lastBeganUs < deletion.beganUs)
             .map(it -> it.chunk.viewer())
             .collect(Collectors.toSet());
-    assertThat(
-            exported.stream()
-                .filter(it -> !rebuiltSince || deletion.onTwoStores.contains(Chunks.id(it)))
-                .map(Entry::viewer))
+    Predicate<Entry.Chunk> excused =
+        it -> rebuiltSince && !deletion.named.contains(it.generation()) && holders(deletion.disks, it) < 2;
+    assertThat(exported.stream().filter(excused.negate()).map(Entry::viewer))
         .as("%s: deleted, and exported", story)
         .noneMatch(gone::contains);
   }
@@ -378,6 +365,15 @@ class RandomBranchesTest {
     return STORES.stream()
         .flatMap(store -> chunksAt(store).map(Entry::viewer).distinct())
         .collect(Collectors.groupingBy(viewer -> viewer, Collectors.counting()));
+  }
+
+  private List<Ledger> ledgers() {
+    return STORES.stream().map(it -> new Ledger(group.disks.get(it).backup(), 0, "")).toList();
+  }
+
+  /** A listing would not do, since it gives only one of a chunk's copies. */
+  private static long holders(List<Ledger> disks, Entry.Chunk copy) {
+    return disks.stream().filter(it -> it.holds(copy)).count();
   }
 
   private Stream<Entry.Chunk> chunksAt(String store) {

@@ -5,6 +5,9 @@ import static com.lumendome.traces.UploadResult.RETRY;
 import static com.lumendome.traces.UploadResult.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.control.Format;
+import com.lumendome.state.MemoryLog;
+import com.lumendome.state.erasures.ErasureChange.EraseShow;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.disk.MemoryStorage;
@@ -14,6 +17,7 @@ import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
 import java.util.HashSet;
 import java.util.List;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,10 +56,33 @@ class ShowDeleteTest {
     assertThat(group.await(unaware)).isEqualTo(RETRY);
     assertThat(group.await(group.saveAt("c", group.present(LATER)))).isEqualTo(SAVED);
     assertThat(group.health("c").unpurgedDeletes()).as("until it hears the log").isPositive();
+    group.run(1);
+    assertThat(List.of("a", "b"))
+        .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
+    List<Entry.Chunk> exported = new ArrayList<>();
+    assertThat(group.export(List.of(List.of("c", "a", "b")), group.lastEntry(), exported::add)).isEmpty();
+    assertThat(exported).map(Chunks::id).containsExactly(Chunks.id(group.present(LATER)));
     group.cutFromLog.clear();
     group.run(1);
     assertThat(Group.ONE.getFirst())
         .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
+  }
+
+  /** Its command still deletes until the upgrade is finished. */
+  @Test
+  void oneOfRelease07IsCarriedOutAndUndoneByNoLateCopy() {
+    MemoryLog log = new MemoryLog().beginIn(Format.OF_0_7);
+    Group old = new Group(Group.ONE.getFirst(), 1, _ -> log, () -> {});
+    assertThat(old.result(OLD)).isEqualTo(SAVED);
+    new EraseShow(Chunks.SHOW.toString(), FIRST_GENERATION, "next").proposeTo(log).join().orThrow();
+    old.run(1);
+    old.peersOf("site").send("a", TraceCodec.encode(new TraceMessage.Upload(OLD)));
+    assertThat(old.result(LATER)).isEqualTo(SAVED);
+    old.run(3);
+    for (String store : Group.ONE.getFirst()) {
+      assertThat(old.held(store)).containsExactly(Chunks.id(LATER.inGeneration(FIRST_GENERATION)));
+      assertThat(old.health(store).unpurgedDeletes()).isZero();
+    }
   }
 
   @Test

@@ -92,7 +92,7 @@ class PictureWatchTest {
       play(2, 1, 5);
     }
 
-    assertThat(record().played()).hasSize(PlayedParts.MOST).startsWith(new Part(0, 30));
+    assertThat(record().played()).hasSize(256).startsWith(new Part(0, 30));
   }
 
   @Test
