@@ -336,3 +336,54 @@ An independent model reader that wrote none of these read each. It ran only the 
 | `CamerasIT` took any frame from 13 on for frame 15 after a seek, and 11 to 15 for 13 to 15 after a switch | **Weaker, and restored.** Chromium 156 showed frame 15 in each of 9 runs. Repeating it also found [a bug](bugs/plain-switch-shows-first-frame.md) |
 
 The other rows of [What is still weaker](#what-is-still-weaker) stay. Most are promises that the product has narrowed, and three are waits on real processes, whose old form fails by chance. In `StoriesTest`'s pause the last grant comes at 7.98 s for a bound of 8. The record does not say which tile a grant brought, so no bound was found that is not fitted.
+
+## Version 0.8.0
+
+An independent model reader that wrote none of these changes read each one since `49abcb28`, up to `4c453a3c`. It ran only the tests that it then changed, and no outside case. No seed was changed, and no old test gained or lost the mark of a known bug. Tests that only gained assertions, or follow a renamed method, are not listed.
+
+### Still weaker in 0.8.0
+
+The product does not pass the old form of these.
+
+| Test | Why it changed | What it no longer holds |
+|---|---|---|
+| `ShowDeleteTest.aStoreThatMissedIt…` | Stores take [an erasure from the log alone](named-erasures.md) | A store that hears its peers but not the log erased a deleted show within 1 s. It now keeps the chunks, and gives them to a read that names no entry of the log. Checked again: they reach neither its peers nor an export |
+| `RebuiltClusterTest.aReplacedDiskWithADelete…`, `Group.loseLog` | The log's restore now includes a rebuild, and the disk rejoins | The old story had no rebuild, and the disk had to keep apart. Played so, the disk reports no obstacle, but lacks a chunk that was saved after the restore. Replacing the other two disks in turn then lost that chunk. That takes a log that goes back unnoticed, as with machines' memory, which the manual forbids. What passes of that story is now `norDoesItIfTheLogHasGoneBackWithNoRebuild` |
+| `RandomBranchesTest`, which is new | Its checker was changed twice after it had failed | It excuses [one open bug](bugs/lost-branch-outlives-delete.md), now no more widely than that |
+| `LogRestoreFaultsTest`, `RestoreHistory` | Revocations that come back are dated | Stricter than in 0.7.0: after a merge it owes what every copy held, not nothing. It still excuses a refused later ticket in another generation, which is [an open bug](bugs/hand-back-after-second-rebuild.md), and before the gate. Only the new, wider test owes less after a skip |
+
+### Restored in 0.8.0
+
+| Test | What had become weaker | Now |
+|---|---|---|
+| `RandomBranchesTest`, on loss | It owed only a chunk's last copy, and sought that in a listing, which gives one copy of several. So a copy that was still on disk could count as restored away | It owes every saved copy, and asks the disks for each. Seeds 0 to 999 pass |
+| `RandomBranchesTest`, on deletes | After any rebuild it excused every chunk that two stores had not held | It excuses none in a generation that the delete named |
+| `RandomVersionsTest`, which is new | After seed 6565 it left out every correction whose result was on sale only in the other codec. In 1,500 seeds, 15 of those 16 had a film in common, which the catalogue does know | It leaves out only those with no film in common either. For those the model was wrong, and nothing is checked. Seeds 0 to 1,499 and 6,000 to 6,999 pass |
+| `LedgerTest.aShowsDeleteThatIsRepeated…` | Its successor tests something else, so no test held that a repeated delete counts no later chunk | `TraceStoresIT` asserts both counts, at the route |
+| `Group`, `ErasuresTest`, the fuzz target `erasures` | They were moved to the delete in two steps. That of 0.7 still runs until an upgrade ends, and lost its tests at stores, in snapshots, in hand-backs and in the fuzzer | Each plays it again. `IntakeTest`, `UploadsAndDeletesTest` and the random histories play only the new one |
+| `RouterTest`, a drained or dead sibling | Its successor waited 8 s for 6 | 6 s. The count is as exact: the old one asserted the bug of unused places |
+| `FormatGateTest.aNewLogBeginsPastTheGate…` | It asked only for the format of 0.7 | It asks for the newest |
+| `PictureWatchTest.endlessSeeking…` | Its bound of 64 parts followed the product's constant | It is the manual's 256 |
+
+### Changed in 0.8.0
+
+| Test or case | Why it changed | Verdict |
+|---|---|---|
+| `TraceStoresIT.aShowsDeleteThatReachedOneStore…` | One store alone now refuses a delete | Stricter. The refused delete must erase nothing, and the repeat is still played |
+| `TraceStoresIT.aRestoreIntoOtherStores…`, `UncertainErasTest.aDeleteCovers…` | A restore names a show that only this cluster has deleted, and exits with 3 | As strict. The same chunks must stay out |
+| `RandomRestoresTest`, `DiskIdentityTest`, `RestoredFoldersTest`, `IntakeTest`, `UploadsAndDeletesTest`, the rest of `ShowDeleteTest` and `RebuiltClusterTest` | A delete has two steps, and generations are random | As strict. `Group` gives both steps the old 3 s |
+| `RocksStorageTest`, `OlderProgramTest` | Disks and the log have a new format | As strict, and stricter: 0.7's calls must be refused too |
+| `ReleasedFoldersIT` | It opens 0.7.0's folders, whose backup names its eras | Stricter. Older releases' expectations stand |
+| `LogWorld` | A letter leaves only once a slow sync has ended | Stricter. It had left before the sync that it followed |
+| `SimulatedDisk` | A history now keeps entries from before its snapshot in memory | As strict. It drops them, as the real file does |
+| `RivalPlayersTest.itTriesEachSiteOnce…` | A superseded player goes on trying to save its trace | As exact. It counts the tries at 13 s and at 100 s, and allows none after a close |
+| `AccessClientTest.noKeyIsFree…`, `TicketJudgeTest`'s longest ticket | Generations have names, and tickets list them | Stricter |
+| `ViewingQueryTest` | The filter that it tested is gone | Stricter. It reads real files, also after an append and a delete |
+| `HeldCopiesTest.aReadThatMissesAFile…` | The patrol has a second, quick walk | As strict. It holds up both |
+| `ObjectStoreIT`'s plain rendition | Files have sums | Stricter. Every byte is read |
+| `RouterTest`'s bad lines of ranges | A bare address is now a range of one | As strict. `10.0.0.0/` takes its place, and `AddressRangesTest` holds the new meaning |
+| The fuzz targets `sibling-load` and of viewings' files | Their methods were replaced | As strict |
+| `BrowserViewerIT`'s probe of reports | A report with parts has another type | As strict |
+| The simulator's links, `TrialMaker` | Links may hand over in batches | As strict. Links without batches behave as before, and seeds under 5,000,000,000 keep their schedules, so only later ones draw batches |
+| The case [`failed-show-delete-returns`](ported-cases/failed-show-delete-returns.patch) | It holds up the delete's second step, since the first erases nothing | As strict. It still needs the erasure to reach one store alone |
+| [`limits_kit`](ported-cases/limits_kit.patch), `many-revocations-crash-origin`, `remembered-answers-fill-heap` | The log asks for `format=3` | As strict |

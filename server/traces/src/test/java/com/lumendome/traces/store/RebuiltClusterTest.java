@@ -63,6 +63,28 @@ class RebuiltClusterTest {
     save("c", group.present(BOB));
   }
 
+  /** As when running machines are put back with their memory. */
+  @Test
+  void norDoesItIfTheLogHasGoneBackWithNoRebuild() {
+    Map<String, MemoryStorage> images = new HashMap<>(group.disks);
+    images.replaceAll((_, disk) -> disk.backup());
+    save("a", new ShowDelete(Chunks.SHOW, FIRST_GENERATION).tombstone());
+    MemoryStorage skipped = group.disks.get("c").backup();
+    group.undoLastChange();
+    group.undoLastChange();
+    group.disks.putAll(images);
+    group.disks.put("c", new MemoryStorage());
+    group.regroup(Group.TWO);
+    group.run(10);
+    save("a", ANN);
+
+    group.restartWith("c", skipped);
+    group.run(15);
+
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(ANN));
+    assertThat(group.result(BOB)).isEqualTo(SAVED);
+  }
+
   /** They hold a delete that this cluster's log knows nothing of. */
   @ParameterizedTest
   @CsvSource({"1, 61", "2, 61", "3, 61", "1, 0", "2, 0", "3, 0"})
