@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.lumendome.control.Format;
 import com.lumendome.control.Outcome;
-import java.util.stream.Stream;
 import com.lumendome.edge.viewings.archive.ViewingsDoor;
 import com.lumendome.host.Json;
 import com.lumendome.origin.storage.CopyLabel;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The small files that nodes keep, which a disk may damage, and what they ask and answer of them.

@@ -25,8 +25,8 @@ import com.lumendome.traces.UploadResult;
 import com.lumendome.traces.operator.Backup;
 import com.lumendome.traces.operator.MergedRead;
 import com.lumendome.traces.operator.TraceClient;
-import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.DeleteAnswer;
+import com.lumendome.traces.server.DeleteRequest;
 import com.lumendome.traces.server.ShowTraces;
 import com.lumendome.traces.server.TraceServer;
 import com.lumendome.traces.wire.Entry.Chunk;
@@ -546,10 +546,13 @@ class TraceStoresIT {
     rig.start(rig.stores());
     assertThat(save(chunk("bob", 0)).join()).isEqualTo(UploadResult.SAVED);
     assertThat(viewers()).containsExactly("ann", "bob");
-    assertThat(Json.read(call("traces1", "DELETE", path), DeleteAnswer.class).chunks()).isEqualTo(2);
+    assertThat(Json.read(call("traces1", "DELETE", path), DeleteAnswer.class).chunks())
+        .isEqualTo(2);
     assertThat(save(chunk("cyd", 0)).join()).isEqualTo(UploadResult.SAVED);
     for (String store : rig.stores()) {
-      assertThat(Json.read(call(store, "DELETE", path), DeleteAnswer.class).chunks()).as("a repeat counts no later chunk").isZero();
+      assertThat(Json.read(call(store, "DELETE", path), DeleteAnswer.class).chunks())
+          .as("a repeat counts no later chunk")
+          .isZero();
     }
     assertThat(viewers()).containsExactly("cyd");
     assertThat(deleteOverHttp(SHOW)).isEqualTo(9_000_001);

@@ -228,8 +228,10 @@ class RandomVersionsTest {
       String saleBefore = idOf(Objects.requireNonNull(sold));
       Authors notesBefore = stock(source).notes;
       return () -> {
-        if (stocks.containsKey(made) && Collections.disjoint(stock(made).codecs, codecs)
-            && catalogue().named(TITLE).stream().noneMatch(it -> it.sellable() && it.sources().contains(film))) {
+        if (stocks.containsKey(made)
+            && Collections.disjoint(stock(made).codecs, codecs)
+            && catalogue().named(TITLE).stream()
+                .noneMatch(it -> it.sellable() && it.sources().contains(film))) {
           // With no show and no film in common, two ways to the same content are two versions.
           return;
         }

@@ -146,7 +146,9 @@ class RandomBranchesTest {
       Uploaded upload = again ? any(uploads) : uploads.getLast();
       long beganUs = group.nowUs;
       upload.lastBeganUs = beganUs;
-      Entry.Chunk copy = upload.chunk.inGeneration(group.relay.generation(upload.chunk.show(), upload.chunk.viewer()));
+      Entry.Chunk copy =
+          upload.chunk.inGeneration(
+              group.relay.generation(upload.chunk.show(), upload.chunk.viewer()));
       group
           .upload(upload.chunk)
           .thenAccept(
@@ -332,7 +334,14 @@ class RandomBranchesTest {
   /** Its copies that no delete may have taken. */
   private Stream<Entry.Chunk> owed(Uploaded upload) {
     return upload.copies.entrySet().stream()
-        .filter(copy -> deletions.stream().noneMatch(it -> it.proposed && it.show.equals(upload.chunk.show()) && copy.getValue() <= it.returnedUs))
+        .filter(
+            copy ->
+                deletions.stream()
+                    .noneMatch(
+                        it ->
+                            it.proposed
+                                && it.show.equals(upload.chunk.show())
+                                && copy.getValue() <= it.returnedUs))
         .map(Map.Entry::getKey);
   }
 
@@ -354,7 +363,10 @@ class RandomBranchesTest {
             .map(it -> it.chunk.viewer())
             .collect(Collectors.toSet());
     Predicate<Entry.Chunk> excused =
-        it -> rebuiltSince && !deletion.named.contains(it.generation()) && holders(deletion.disks, it) < 2;
+        it ->
+            rebuiltSince
+                && !deletion.named.contains(it.generation())
+                && holders(deletion.disks, it) < 2;
     assertThat(exported.stream().filter(excused.negate()).map(Entry::viewer))
         .as("%s: deleted, and exported", story)
         .noneMatch(gone::contains);

@@ -15,9 +15,9 @@ import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import com.lumendome.traces.wire.TraceCodec;
 import com.lumendome.traces.wire.TraceMessage;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ class ShowDeleteTest {
     assertThat(List.of("a", "b"))
         .allMatch(store -> group.held(store).equals(List.of(Chunks.id(group.present(LATER)))));
     List<Entry.Chunk> exported = new ArrayList<>();
-    assertThat(group.export(List.of(List.of("c", "a", "b")), group.lastEntry(), exported::add)).isEmpty();
+    assertThat(group.export(List.of(List.of("c", "a", "b")), group.lastEntry(), exported::add))
+        .isEmpty();
     assertThat(exported).map(Chunks::id).containsExactly(Chunks.id(group.present(LATER)));
     group.cutFromLog.clear();
     group.run(1);
