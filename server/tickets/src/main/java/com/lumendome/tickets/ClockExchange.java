@@ -257,7 +257,9 @@ final class ClockExchange implements AutoCloseable {
               if (arrivedMs < settleByMs && !into.areSettled() && !asker.isInterrupted()) {
                 return hear(partner, into);
               }
-              if (!node.membership().isOrigin() && into.equals(clocks) && !told.clocks().isEmpty()) {
+              if (!node.membership().isOrigin()
+                  && into.equals(clocks)
+                  && !told.clocks().isEmpty()) {
                 firstRound.complete(null);
               }
               return CompletableFuture.completedFuture(told.clocks().containsKey(partner));
