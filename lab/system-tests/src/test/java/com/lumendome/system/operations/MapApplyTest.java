@@ -116,6 +116,7 @@ class MapApplyTest {
       paused.bind(layout.member("s2").address().resolve());
 
       assertThat(apply(3, LONE, "--stopped=s2")).contains("give no seats", "r0, r1, r2");
+      assertThat(apply(3, LONE)).as("a repeat without the option").contains("give no seats");
       assertThat(shareOf("s1")).isEqualTo(0.5);
 
       start(machines, "r1");

@@ -34,14 +34,17 @@ final class StoppedNodes {
     }
   }
 
-  /** The members of the groups that could still give those machines a seat. */
+  /** The members of the groups that could still seat a machine that any command has fenced. */
   List<String> registrarsYetToHold() {
-    return machines.isEmpty()
-        ? List.of()
-        : fences().gapsAround(machines, running.registrarIds()).stream()
-            .filter(group -> !group.stream().allMatch(id -> ClosedPorts.ofNode(running, id)))
-            .flatMap(List::stream)
+    Fences fences = fences();
+    List<String> mayRun =
+        fences.ids().byMachine().keySet().stream()
+            .filter(id -> running.find(id).isPresent() && !ClosedPorts.ofNode(running, id))
             .toList();
+    return fences.gapsAround(mayRun, running.registrarIds()).stream()
+        .filter(group -> !group.stream().allMatch(id -> ClosedPorts.ofNode(running, id)))
+        .flatMap(List::stream)
+        .toList();
   }
 
   private Fences fences() {

@@ -32,7 +32,9 @@ public record Lineage(ShowCatalogue catalogue) {
     if (seen.contains(show.id())) {
       return;
     }
-    for (ShowEntry made : catalogue.versions(show.title())) {
+    // The show's own come first, since another encoding may be a trial that was withdrawn.
+    for (ShowEntry made :
+        Stream.concat(Stream.of(show), catalogue.versions(show.title()).stream()).toList()) {
       if (made.isOfSameFilm(show) && seen.add(made.id())) {
         for (CorrectionRecipe recipe : made.recipes()) {
           steps.add(new Step(made, recipe, catalogue.listing(recipe.from())));

@@ -339,6 +339,11 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
     if (correct.copies().stream().anyMatch(it -> isFenced(it, correct.inBucket()))) {
       throw new BadInputException("the correction was unpublished meanwhile");
     }
+    if (wouldDropNotes(first, correct.notes())) {
+      throw new BadInputException(
+          "'%s' is on sale already, with other notes than its source has. Unpublish %s first to take the source's, or change them with 'lumen about'"
+              .formatted(Excerpt.of(first.title()), first.id()));
+    }
     boolean takesOver = takesOver(first);
     ShowEntry sold = admit(sell(new Sell(first, correct.inBucket())), first);
     if (takesOver) {
@@ -350,6 +355,18 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
       admit(withEveryFilm(publish(twin, correct.inBucket()), twin), twin);
     }
     return correct.copies().stream().map(it -> listing(it.id())).toList();
+  }
+
+  /** A retitling may lead back to a show that it did not make, and either side may be edited. */
+  private boolean wouldDropNotes(Copy copy, About carried) {
+    CorrectionRecipe recipe = copy.recipe();
+    ShowEntry before = listing(copy.id());
+    About own = notes().of(copy.id()).shared();
+    return recipe != null
+        && before.sellable()
+        && !listing(recipe.from()).title().equals(copy.title())
+        && !before.recipes().contains(recipe)
+        && !carried.shared().over(own).equals(own.over(carried.shared()));
   }
 
   private ShowNotes notes() {
@@ -501,12 +518,25 @@ public final class ShowCatalogue implements ControlPart, DenialHolder {
         ids.stream().flatMap(id -> onSale(listing(id).title()).stream()).distinct().toList();
     ids.forEach(id -> put(withdraw(id, all, 0)));
     if (state.has(Format.OF_0_8)) {
+      ids.stream().map(this::listing).forEach(this::moveTwinsBack);
       // Reports on a title that has ended are of the version that it sold last.
       sold.stream()
           .filter(it -> onSale(it.title()).isEmpty())
           .forEach(it -> put(inFront(listing(it.id()))));
     }
     return ids.stream().map(this::listing).toList();
+  }
+
+  /** A twin has the place of its newest show in H.264, which may now be an earlier one. */
+  private void moveTwinsBack(ShowEntry gone) {
+    List<ShowEntry> versions = versions(gone.title());
+    if (gone.isIn(VideoCodec.H264)) {
+      for (ShowEntry twin :
+          encodingsOf(gone, VideoCodec.AV1, versions).filter(ShowEntry::sellable).toList()) {
+        sameFilm(twin, VideoCodec.H264, versions)
+            .ifPresent(left -> put(twin.publishedAt(left.published())));
+      }
+    }
   }
 
   private ShowEntry inFront(ShowEntry show) {

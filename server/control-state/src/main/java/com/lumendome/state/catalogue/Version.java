@@ -11,8 +11,9 @@ import java.util.stream.Stream;
  * @param show the one that its tickets name. That is in H.264, if the film is
  * @param encodings every show that the same film has given under its title, in any codec and at any
  *     rates, the newest first. They may be unpublished, and have one set list, captions and poster
+ * @param ofTitle every show of its title, the newest first
  */
-public record Version(ShowEntry show, List<ShowEntry> encodings) {
+public record Version(ShowEntry show, List<ShowEntry> encodings, List<ShowEntry> ofTitle) {
   /** The version of one of a title's shows. An AV1 show's is that of its newest twin in H.264. */
   public static Version of(ShowEntry named, List<ShowEntry> ofTitle) {
     List<ShowEntry> twins =
@@ -20,7 +21,7 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
             ? ShowCatalogue.encodingsOf(named, VideoCodec.H264, ofTitle).toList()
             : List.of();
     ShowEntry show = newest(twins).filter(it -> it.sellable() || !named.sellable()).orElse(named);
-    return new Version(show, ofTitle.stream().filter(show::isOfSameFilm).toList());
+    return new Version(show, ofTitle.stream().filter(show::isOfSameFilm).toList(), ofTitle);
   }
 
   /** The newest that is on sale, or else the newest. */
@@ -44,7 +45,7 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
    * sold alone before. No id counts for two versions.
    */
   public List<String> soldUnder() {
-    return ids(twins().filter(it -> of(it, encodings).show.equals(show)));
+    return ids(twins().filter(it -> of(it, ofTitle).show.equals(show)));
   }
 
   /**
@@ -52,8 +53,11 @@ public record Version(ShowEntry show, List<ShowEntry> encodings) {
    * that names an id, so a twin that another version shares is left out, unless it was named.
    */
   public List<String> toRevoke(String namedId) {
-    boolean shared = encodings.stream().filter(it -> it.isIn(VideoCodec.H264)).count() > 1;
-    return ids(twins().filter(it -> !shared || it.id().equals(namedId)));
+    return ids(twins().filter(it -> !isShared(it) || it.id().equals(namedId)));
+  }
+
+  private boolean isShared(ShowEntry twin) {
+    return ShowCatalogue.encodingsOf(twin, VideoCodec.H264, ofTitle).count() > 1;
   }
 
   private List<String> ids(Stream<ShowEntry> twins) {

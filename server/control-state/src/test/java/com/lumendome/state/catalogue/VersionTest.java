@@ -35,6 +35,72 @@ class VersionTest {
   }
 
   @Test
+  void alsoIfTheOtherIsOfARetaggedFile() {
+    sell(OLD, "film", VideoCodec.H264, 60);
+    sell(TWIN, "film", VideoCodec.AV1, 60);
+    sell(NEW, "retagged", VideoCodec.H264, 60);
+    sell(TWIN, "retagged", VideoCodec.AV1, 60);
+
+    assertThat(client().toRevoke(OLD)).containsExactly(OLD);
+    assertThat(soldUnder(OLD)).containsExactly(OLD);
+  }
+
+  @Test
+  void theTwinOfAWithdrawnEncodingDoesNotPutItsOldFilmFirst() {
+    String mistake = "d".repeat(64);
+    sell(OLD, "film", VideoCodec.H264, 60);
+    sell(NEW, "remaster", VideoCodec.H264, 60);
+    sell(mistake, "film", VideoCodec.H264, 60);
+    sell(TWIN, "film", VideoCodec.AV1, 60);
+
+    client().commit(new CatalogueChange.Unpublish(mistake, List.of()));
+
+    assertThat(catalogue().onSale("encore").map(ShowEntry::id)).contains(NEW);
+    assertThat(catalogue().twinOf(catalogue().listing(OLD)).map(ShowEntry::id)).contains(TWIN);
+  }
+
+  @Test
+  void aCutStemsFirstFromItsOwnSourceAndNotFromThatOfAWithdrawnTrial() {
+    String otherRates = "d".repeat(64);
+    String trial = "e".repeat(64);
+    sell(OLD, "film", VideoCodec.H264, 60);
+    correct(NEW, "encore", "cut", OLD);
+    sell(otherRates, "film", VideoCodec.H264, 60);
+    correct(trial, "encore", "cut", otherRates);
+    client().commit(new CatalogueChange.Unpublish(trial, List.of()));
+
+    assertThat(new Lineage(catalogue()).of(catalogue().listing(NEW)).getFirst().source().id())
+        .isEqualTo(OLD);
+  }
+
+  @Test
+  void aTitleIsNotChangedBackOverEditsButARetitlingCanBeRepeated() {
+    About first = new About(List.of(new Song("Hit", 0, 9)), Map.of(), null, null, false);
+    About edit = new About(List.of(new Song("Hit", 2, 9)), Map.of(), null, null, false);
+    sell(OLD, "film", VideoCodec.H264, 60);
+    ShowNotes.edit(log, OLD, true, first).join().orThrow();
+    correct(NEW, "live", "film", OLD);
+    ShowNotes.edit(log, NEW, true, edit).join().orThrow();
+
+    assertThatThrownBy(() -> correct(OLD, "encore", "film", NEW))
+        .hasMessageContaining("other notes");
+
+    correct(NEW, "live", "film", OLD);
+    assertThat(log.part(ShowNotes.KIND).of(NEW)).isEqualTo(edit);
+  }
+
+  private void correct(String id, String title, String film, String from) {
+    Instant date = Instant.ofEpochSecond(log.index());
+    Copy copy =
+        new Copy(id, title, 60, 1, date, id, new FilmCoding(film, VideoCodec.H264))
+            .madeBy(new CorrectionRecipe(from, "0-60", null));
+    About notes = log.part(ShowNotes.KIND).of(from);
+    Premise premise =
+        Premise.of(from, Premise.sales(catalogue(), List.of(title)), notes, About.NONE);
+    client().commit(new CatalogueChange.Correct(List.of(copy), false, notes, premise));
+  }
+
+  @Test
   void twoEncodingsInAv1AreNoTwins() {
     sell(OLD, "film", VideoCodec.AV1, 60);
     sell(NEW, "film", VideoCodec.AV1, 60);

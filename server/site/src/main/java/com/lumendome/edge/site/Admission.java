@@ -157,7 +157,7 @@ final class Admission {
    * Whether its viewer may have a kept place back, as it may unless a failover has taken the room.
    */
   boolean readmits(AdmissionState kept) {
-    return !isOverworked() && held.baseRate + kept.baseBytesPerSecond <= limits.utmostRate();
+    return held.baseRate + kept.baseBytesPerSecond <= limits.utmostRate();
   }
 
   /**

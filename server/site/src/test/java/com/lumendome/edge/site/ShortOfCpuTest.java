@@ -149,6 +149,21 @@ class ShortOfCpuTest {
     assertThat(large.site.status().baseMisses()).isZero();
   }
 
+  @Test
+  void aViewerWhoSwitchesCameraKeepsItsPlaceWhileNewcomersAreRefused() {
+    SiteRig busy = new SiteRig(new Auction(), 40);
+    Viewer ann = busy.join("ann", Need.NEWCOMER);
+    busy.run(2_000);
+    busy.site.writesBehind(2_000_000);
+    busy.run(10_000);
+    assertThat(busy.join("bob", Need.NEWCOMER).closed).isTrue();
+
+    ann.bidding = false;
+    busy.site.closed(ann.session);
+
+    assertThat(busy.new Viewer("ann", 1_000, Need.NEWCOMER, 0).closed).isFalse();
+  }
+
   private void callersWait(int waitMs, int forMs) {
     for (int doneMs = 0; doneMs < forMs; doneMs += 25) {
       rig.site.callerWaited(waitMs * 1_000L, rig.nowUs);
