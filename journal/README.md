@@ -179,3 +179,13 @@ the fix, what was tried in vain, and its test.
 | [A ticket's terms](ticket-terms.md) | Cameras, a range, an end and countries are claims, which a pass holds whole |
 | [Notes and corrections](show-notes.md) | The log names a show's notes and its folder holds them; a correction links pictures and encodes only the sound that changes |
 | [The plain rendition](plain-rendition.md) | Each segment's request is judged, and redirected to a path that a CDN shares |
+| [Named erasures](named-erasures.md) | A show's delete closes generations with random names and then erases them, and only the log erases |
+| [Positions and fences](positions-and-fences.md) | An index counts only with its epoch, and registrars fence a machine that the log has gone on without |
+| [Versions of a title](versions-of-a-title.md) | A version is computed, a correction carries its recipe and its premise, and notes belong to the film |
+| [Digests for every file](digests-for-every-file.md) | A rendition's digests lie in its ladder, and each segment is encoded on one thread |
+| [Played parts](played-parts.md) | Each report repeats all that was played, and a start that the first site fixed |
+| [Files as they are saved](files-as-saved.md) | Captions, set lists, tables and keys are read by their own formats |
+| [The log's size](log-size.md) | A snapshot is written beside the log's thread, into the file that becomes the log |
+| [One ledger of places](one-ledger-of-places.md) | Every way in passes one test of bytes, and siblings name whose places they hold |
+| [Judging by progress](judging-by-progress.md) | Bursts decide a start, and the last second's pace decides afterwards |
+| [Testers of 0.8](testers-of-0.8.md) | What each wave of independent testers found, and the leads that are left |
