@@ -17,6 +17,12 @@
       <artifactId>lumen-control-log</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>com.lumendome</groupId>
+      <artifactId>lumen-testing</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>

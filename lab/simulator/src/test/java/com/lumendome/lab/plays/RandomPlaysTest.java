@@ -2,6 +2,7 @@ package com.lumendome.lab.plays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.testing.KnownBug;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,23 @@ class RandomPlaysTest {
           .map(RandomPlaysTest::secondsOf)
           .containsExactly(sitting.drawnSeconds());
     }
+  }
+
+  /** A player of 0.7.0 is never asked for its parts. */
+  @Test
+  @KnownBug(journal = "older-player-loses-dropout-from-plays", failsWith = "seconds from bids")
+  void bidsAloneGiveWhatWasDrawnInADropout() {
+    Sitting sitting = new Sitting(0);
+    sitting.sites.forEach(site -> site.asksForParts = false);
+    sitting.run(15_000);
+    sitting.dropOut(() -> sitting.run(9_000));
+    sitting.run(15_000);
+    sitting.leave();
+
+    assertThat(sitting.records(0)).hasSize(1);
+    assertThat(secondsOf(sitting.records(0).getFirst()))
+        .as("seconds from bids")
+        .containsExactlyElementsOf(sitting.drawnSeconds());
   }
 
   private static void play(long seed) {

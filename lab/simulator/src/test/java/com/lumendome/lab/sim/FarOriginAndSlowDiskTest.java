@@ -3,6 +3,7 @@ package com.lumendome.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.lumendome.testing.KnownBug;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
@@ -78,6 +79,17 @@ class FarOriginAndSlowDiskTest {
     assertThat(report.quality().stallS()).isZero();
     assertThat(report.quality().view().worst5Db())
         .isGreaterThan(play(WARM).quality().view().worst5Db() - 0.2);
+  }
+
+  @Test
+  @KnownBug(journal = "slow-disk-costs-more-than-hung", failsWith = "dB with the slow disk")
+  void aDiskThatFallsBehindIsNoWorseThanAHungOne() throws IOException {
+    String site = WARM + "origin_rtt_ms: 100\n";
+    double hungDb = play(site + slowDisk("s1", 0)).quality().view().meanDb();
+
+    assertThat(play(site + slowDisk("s1", 600)).quality().view().meanDb())
+        .as("dB with the slow disk")
+        .isGreaterThan(hungDb - 1);
   }
 
   /** The disks of both sites are slow half of the time, or from mid-play on. */

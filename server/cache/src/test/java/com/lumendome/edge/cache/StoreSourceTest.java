@@ -3,6 +3,10 @@ package com.lumendome.edge.cache;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.lang.management.MemoryMXBean;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.config.Address;
 import com.lumendome.edge.cache.machine.port.CacheLimits;
 import com.lumendome.edge.cache.machine.port.HealthPort;
@@ -102,13 +106,7 @@ class StoreSourceTest {
   @ParameterizedTest
   @EnumSource
   void whateverAStoreDoesTheSiteGetsTheRightBytesAndKeepsTheShow(Way way) throws IOException {
-    try (Cache cache =
-        new Cache(
-            List.of(folder.resolve("cache")),
-            new CacheLimits(64 << 20, 8 << 20, 0, 100, 1e8),
-            Runnable::run,
-            new SimpleMeterRegistry(),
-            new HealthPort() {})) {
+    try (Cache cache = newCache()) {
       cache.useStores(http.sources(List.of(url(way))));
       cache.useOrigins(Map.of("origin1", http.source(url(Way.RIGHT))));
 
@@ -290,6 +288,64 @@ class StoreSourceTest {
     assertThat(store.get(part).get()).hasSize(7);
 
     assertThat(threads.getTotalThreadAllocatedBytes() - before).isLessThan(HUGE_BYTES);
+  }
+
+  /** The store's other files are right, so the site can know how small each base layer is. */
+  @Test
+  @KnownBug(journal = "oversized-base-layers-fill-heap", failsWith = "bytes held")
+  void oversizedBaseLayersThatAreUnderWayHoldLittleHeap() throws Exception {
+    int segments = 16;
+    Digest longer = new Publisher(folder).publish("finale", 2, segments, 0.05, _ -> {}).id();
+    CountDownLatch sent = new CountDownLatch(segments);
+    for (int segment = 0; segment < segments; segment++) {
+      server.createContext(
+          "/RIGHT/%s/%d/0.pack".formatted(longer, segment),
+          exchange -> {
+            try (exchange) {
+              try {
+                exchange.sendResponseHeaders(200, SegmentIndex.MAX_TILE_BYTES);
+                byte[] piece = new byte[SegmentIndex.MAX_TILE_BYTES / 1_000];
+                for (int i = 1; i < 1_000; i++) {
+                  exchange.getResponseBody().write(piece);
+                }
+              } finally {
+                sent.countDown();
+              }
+              over.join();
+            }
+          });
+    }
+    try (Cache cache = newCache()) {
+      cache.useStores(http.sources(List.of(url(Way.RIGHT))));
+      TileSource.Show open = soon(() -> cache.unknown(longer) ? null : cache.show(longer));
+      long before = liveBytes();
+
+      // A site that bounds its fetches would not ask for all of them at once.
+      int rounds = 0;
+      do {
+        for (int segment = 0; segment < segments; segment++) {
+          assertThat(open.base(segment)).isNull();
+        }
+      } while (!sent.await(100, TimeUnit.MILLISECONDS) && ++rounds < 40);
+
+      assertThat(sent.getCount()).as("base layers not asked for").isLessThan(segments);
+      assertThat(liveBytes() - before).as("bytes held").isLessThan(32 << 20);
+    }
+  }
+
+  private static long liveBytes() {
+    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
+    memory.gc();
+    return memory.getHeapMemoryUsage().getUsed();
+  }
+
+  private Cache newCache() throws IOException {
+    return new Cache(
+        List.of(folder.resolve("cache")),
+        new CacheLimits(64 << 20, 8 << 20, 0, 100, 1e8),
+        Runnable::run,
+        new SimpleMeterRegistry(),
+        new HealthPort() {});
   }
 
   /** A store that answers everything with 30 MB. With a {@code length} of 0 it does not say so. */

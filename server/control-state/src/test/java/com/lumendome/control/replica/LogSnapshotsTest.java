@@ -5,6 +5,9 @@ import static com.lumendome.control.replica.LogWorld.FOLLOWERS;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.lumendome.state.catalogue.Showings;
+import com.lumendome.control.wire.LogCall;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.control.Proposer;
 import com.lumendome.control.Tally;
 import com.lumendome.control.history.ControlState;
@@ -123,6 +126,39 @@ class LogSnapshotsTest {
 
     assertThat(changes.subList(0, 50)).allMatch(change -> change.refersTo(null));
     assertThat(world.numbers(world.leader())).hasSize(100);
+  }
+
+  @Test
+  @KnownBug(journal = "snapshot-fetch-starts-over", failsWith = "offsets of the pieces")
+  void aFetchGoesOnWhenItsSourceCompacts() {
+    LogWorld world = LogWorld.founded(1);
+    world.kill("s2");
+    for (int number = 0; number < 25; number++) {
+      world.finish(world.log("o1").propose(Tally.KIND, Tally.change(number, 200_000))).orThrow();
+    }
+    compactAllBut("s2", world);
+    List<Integer> offsets = new ArrayList<>();
+    world.onAsk =
+        (from, question) -> {
+          if (from.equals("s2") && question instanceof LogCall.Piece piece) {
+            offsets.add(piece.offset());
+          }
+        };
+    world.distanceMs.put("s2", 300);
+    world.start("s2");
+    world.runUntil(10_000, () -> offsets.size() == 2);
+
+    compactAllBut("s2", world);
+    world.runUntil(60_000, () -> world.log("s2").index() >= world.log("o1").index());
+
+    assertThat(offsets).as("offsets of the pieces").containsOnlyOnce(0);
+  }
+
+  private static void compactAllBut(String spared, LogWorld world) {
+    long index = world.log("o1").index();
+    while (ALL.stream().anyMatch(id -> !id.equals(spared) && savedIndex(world, id) <= index)) {
+      world.finish(world.log("o1").propose(Showings.KIND, new byte[200_000]));
+    }
   }
 
   private static ControlState stateAt(LogWorld world, String id) {

@@ -3,6 +3,8 @@ package com.lumendome.control.replica;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.control.Outcome;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,33 @@ class SlowMembersTest {
           }
           assertThat(world.log("o1").state.at().term()).isEqualTo(term);
         });
+  }
+
+  @Test
+  void aMemberJoinsOverARoundTripOf600Ms() {
+    assertJoinsOver(600);
+  }
+
+  @Test
+  @KnownBug(journal = "far-member-cannot-join", failsWith = "the far member has joined")
+  void aMemberJoinsOverARoundTripOf800Ms() {
+    assertJoinsOver(800);
+  }
+
+  private static void assertJoinsOver(int roundTripMs) {
+    LogWorld world = LogWorld.founded(1);
+    world.run(1_000);
+    String leader = world.leader();
+    String far = MEMBERS.stream().filter(id -> !id.equals(leader)).findFirst().orElseThrow();
+    world.kill(far);
+    world.commit(1);
+    world.distanceMs.put(far, roundTripMs / 2);
+
+    world.start(far);
+    world.run(60_000);
+
+    assertThat(world.log(far).caughtUp()).as("the far member has joined: %s", world).isTrue();
+    assertThat(world.numbers(far)).containsExactly(1L);
   }
 
   @ParameterizedTest

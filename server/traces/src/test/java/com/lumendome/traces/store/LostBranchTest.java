@@ -7,6 +7,8 @@ import static com.lumendome.traces.UploadResult.SAVED;
 import static com.lumendome.traces.store.BranchingCluster.STORES;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import com.lumendome.state.MemoryLog;
 import com.lumendome.control.Format;
 import com.lumendome.control.history.Ancestry.EntryName;
 import com.lumendome.control.replica.LogWorld;
@@ -61,6 +63,40 @@ class LostBranchTest {
     assertThat(group.export(List.of(List.of("c", "a", "b")), exported)).isEmpty();
     assertThat(exported).contains(Chunks.id(OLD), Chunks.id(group.present(LATER)));
     assertThat(group.health("c").obstacle()).isNull();
+  }
+
+  @Test
+  @KnownBug(journal = "lost-delete-erases-before-upgrade-finish", failsWith = "the later chunk")
+  void norDoesItBeforeTheUpgradeIsFinished() {
+    AtomicBoolean restored = new AtomicBoolean();
+    Group upgrading =
+        new Group(
+            Group.ONE.getFirst(),
+            1,
+            _ -> {
+              MemoryLog log = new MemoryLog().beginIn(Format.OF_0_7);
+              if (restored.get()) {
+                log.rebuild(1);
+              }
+              return log;
+            },
+            () -> {});
+    assertThat(upgrading.result(OLD)).isEqualTo(SAVED);
+    upgrading.run(1);
+    MemoryStorage tuesday = upgrading.disks.get("c").backup();
+    Ledger ledger = new Ledger(tuesday, 77, "");
+    ledger.add(DELETE);
+    ledger.sync();
+    restored.set(true);
+    upgrading.regroup(Group.ONE);
+    assertThat(upgrading.result(LATER)).isEqualTo(SAVED);
+    upgrading.run(1);
+    assertThat(upgrading.held("a")).contains(Chunks.id(LATER));
+
+    upgrading.restartWith("c", tuesday);
+    upgrading.run(10);
+
+    assertThat(upgrading.held("a")).as("the later chunk").contains(Chunks.id(LATER));
   }
 
   @Test
