@@ -2,8 +2,8 @@ package com.lumendome.lab.plays;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.testing.KnownBug;
 import com.lumendome.edge.viewings.archive.ViewingRecord;
+import com.lumendome.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;

@@ -3,13 +3,13 @@ package com.lumendome.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.lumendome.testing.KnownBug;
 import com.lumendome.lab.policy.LumenPolicy;
 import com.lumendome.lab.report.Report;
 import com.lumendome.lab.scenario.Scenario;
 import com.lumendome.lab.scenario.ScenarioReader;
 import com.lumendome.lab.sim.media.Assets;
 import com.lumendome.media.BadInputException;
+import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,12 +5,12 @@ import static com.lumendome.control.replica.LogWorld.FOLLOWERS;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.lumendome.state.catalogue.Showings;
-import com.lumendome.control.wire.LogCall;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.control.Proposer;
 import com.lumendome.control.Tally;
 import com.lumendome.control.history.ControlState;
+import com.lumendome.control.wire.LogCall;
+import com.lumendome.state.catalogue.Showings;
+import com.lumendome.testing.KnownBug;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;

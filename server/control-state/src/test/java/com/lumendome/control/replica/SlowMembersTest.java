@@ -3,10 +3,10 @@ package com.lumendome.control.replica;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import com.lumendome.testing.KnownBug;
 import com.lumendome.control.Outcome;
+import com.lumendome.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
