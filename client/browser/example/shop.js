@@ -4,10 +4,23 @@ const byId = id => document.getElementById(id);
 
 byId('order').addEventListener('submit', async event => {
   event.preventDefault();
-  const answer = await fetch('buy', { method: 'POST', body: new FormData(event.target).get('viewer') });
-  if (answer.ok) watch(await answer.json());
-  else byId('status').textContent = await answer.text();
+  const button = event.target.querySelector('button');
+  button.disabled = true; // A second click would buy a second ticket.
+  try {
+    watch(await buy(new FormData(event.target).get('viewer')));
+  } catch (error) {
+    byId('status').textContent = error.message;
+  }
+  button.disabled = false;
 });
+
+async function buy(viewer) {
+  const answer = await fetch('buy', { method: 'POST', body: viewer }).catch(() => {
+    throw new Error('The shop cannot be reached. Check your connection.');
+  });
+  if (!answer.ok) throw new Error(await answer.text());
+  return answer.json();
+}
 
 function watch({ ticket, sites }) {
   const player = mount(byId('stage'), {

@@ -47,11 +47,15 @@ def sell(viewer: str) -> bytes:
 
 class Shop(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
-        if self.path in FILES:
-            file, kind = FILES[self.path]
+        path = self.path.partition("?")[0]
+        if path in FILES:
+            file, kind = FILES[path]
             self.answer(200, kind, file.read_bytes())
         else:
             self.answer(404, "text/plain", b"There is no such page.")
+
+    def do_HEAD(self) -> None:
+        self.do_GET()
 
     def do_POST(self) -> None:
         """A real shop takes the viewer's name from its own accounts, after the payment."""
@@ -73,7 +77,8 @@ class Shop(BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(body)))
         self.send_header("Content-Security-Policy", POLICY)
         self.end_headers()
-        self.wfile.write(body)
+        if self.command != "HEAD":
+            self.wfile.write(body)
 
 
 server = ThreadingHTTPServer(("127.0.0.1", options.port), Shop)

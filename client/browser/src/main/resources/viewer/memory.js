@@ -22,10 +22,11 @@ export function recall(asked, tab) {
   const all = newestFirst([...viewings(), ...(own ? [own] : [])]);
   const link = asked ?? own ?? all.at(0);
   if (!link) throw new ViewerError('no-link', 'The address has no link in it, and this browser remembers none.');
-  // A pass belongs to its ticket, and a place and a trace to the viewer and the show.
+  // A pass belongs to its ticket, a trace to the viewer and the show, and a place to those and the part of the show.
   const same = all.find(({ ticket }) => ticket === link.ticket);
   const hers = all.filter(({ viewer, show }) => viewer === link.viewer && show === link.show);
-  const place = hers.sort((a, b) => b.placedAtMs - a.placedAtMs).at(0);
+  const isSamePart = (/** @type {Invitation} */ { fromS = 0, untilS = 0 }) => fromS === (link.fromS ?? 0) && untilS === (link.untilS ?? 0);
+  const place = hers.filter(isSamePart).sort((a, b) => b.placedAtMs - a.placedAtMs).at(0);
   return {
     ...link,
     pass: same?.pass ?? link.ticket,

@@ -20,7 +20,7 @@ const RETRY_MS = 4000;
 
 /** How far the clock of the page's server is ahead of the device's. Its Date header is rounded down, so nobody is early. */
 async function serverLeadMs() {
-  const response = await fetch(new URL('icon.svg', import.meta.url), { cache: 'no-store', signal: AbortSignal.timeout(SPREAD_MS) }).catch(() => undefined);
+  const response = await fetch(import.meta.url, { method: 'HEAD', cache: 'no-store', signal: AbortSignal.timeout(SPREAD_MS) }).catch(() => undefined);
   return Date.parse(response?.headers.get('date') ?? '') - Date.now();
 }
 

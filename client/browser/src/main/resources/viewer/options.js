@@ -47,7 +47,8 @@ export function check(what, value, [kind, holds]) {
 
 /** @param {HTMLElement} element @param {Options} options */
 export function checkOptions(element, options) {
-  check('What the player is mounted in', element, ['an element', it => it instanceof HTMLElement]);
+  check('What the player is mounted in', element, ['an element', it => it?.nodeType === Node.ELEMENT_NODE && it.namespaceURI === document.documentElement.namespaceURI]);
+  check('That element', element, ['of the document that imported the player, and not of another frame', it => (it.ownerDocument.defaultView ?? window) === window]);
   check('The options', options, OBJECT);
   checkFields('option', options, OPTIONS);
   checkFields('word', options.words ?? {}, Object.fromEntries(Object.keys(WORDS).map(key => [key, TEXT])));

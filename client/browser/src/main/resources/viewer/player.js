@@ -48,6 +48,7 @@ export class Player {
   #notes;
   #closeAtMs = Infinity;
   #skipped = false;
+  #askedCamera;
   #tickedAtMs;
   #pass;
   #core;
@@ -65,6 +66,8 @@ export class Player {
     });
     const setup = { pass, show, twin, sites, refuges, heardOf, lastSite, inShowing, routed, positionMs, fromS, untilS, camera, cameras: cameras.flatMap(({ id, av1 = '' }) => [id, av1]) };
     this.cameras = 1 + cameras.length;
+    this.playsPart = fromS > 0 || untilS > 0;
+    this.#askedCamera = camera;
     this.#core = new WebPlayer(setup, this.#host(sockets, decoders, twin !== '', 1000 * untilS || Infinity), nowMs);
     this.#tickedAtMs = nowMs;
     this.#pass = pass;
@@ -86,6 +89,7 @@ export class Player {
 
   /** @param {number} camera */
   switchCamera(camera) {
+    this.#askedCamera = camera;
     (this.plain ?? this.#core).switchCamera(camera, performance.now());
   }
 
@@ -166,7 +170,9 @@ export class Player {
   #fallBack() {
     const { failure, playhead } = this;
     if (failure?.kind !== 'no-codec' || this.plain || this.#closeAtMs < Infinity || !PlainStream.isSupported) return;
-    this.plain = new PlainStream(this.#notes, this.status, { camera: this.chosenCamera, paused: playhead.paused }, failure);
+    // A player that could decode nothing has given up the viewer's camera for the first.
+    const camera = this.shown.video ? this.chosenCamera : this.#askedCamera;
+    this.plain = new PlainStream(this.#notes, this.status, { camera, paused: playhead.paused }, failure);
     this.prepareToEnd();
     this.#core.close();
     this.failure = undefined;

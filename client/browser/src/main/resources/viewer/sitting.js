@@ -107,6 +107,7 @@ export class Sitting {
 
   end() {
     this.#running?.save();
+    this.#wish = { positionMs: this.positionMs, camera: this.camera };
     this.#running?.player.leave();
     this.#running = undefined;
     this.view.close();
@@ -122,8 +123,8 @@ export class Sitting {
     if (this.view.signal.aborted) return;
     this.#running?.show();
     const { state } = this.view;
-    // Each request costs a site a handshake, so the picture comes first.
-    if (state !== 'loading' && state !== 'stopped') this.notes.want();
+    // Each request costs a site a handshake, so the picture comes first, unless there is no place for it.
+    if (state === 'loading' ? this.messages.error?.kind === 'full' : state !== 'stopped') this.notes.want();
     this.programme.showPoster(state === 'early' || state === 'lobby');
     this.view.fill({ title: this.title });
     this.#changed();

@@ -33,7 +33,9 @@ export function offerHeatMaps(ask) {
 }
 
 async function stretch(ask, fromS) {
-  const response = await ask(`api/heat?${new URLSearchParams({ show: chosen, from_s: fromS })}`);
+  const response = await ask(`api/heat?${new URLSearchParams({ show: chosen, from_s: fromS })}`).catch(error => {
+    throw new Error(error.name === 'TimeoutError' ? 'No origin has answered in time. The header says which are up.' : "The dashboard's server does not answer.");
+  });
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

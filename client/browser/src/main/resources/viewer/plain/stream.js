@@ -5,8 +5,11 @@ import { refusal, ViewerError } from '../error.js';
 /** @import { WebStatus } from '../core.js' */
 /** @import { Notes } from '../notes.js' */
 
-/** A video element does not say why it waits. After so long the page opens the stream anew, which also finds out whether the ticket still holds. */
+/** A video element does not say why it waits. After so long the page opens the stream anew. */
 const REOPEN_MS = 8000;
+
+/** A refund looks like any other wait, so the ticket is asked about before the page blames the link. */
+const ASK_MS = 1000;
 const ANSWER_MS = 10_000;
 
 /** In the master playlist's addresses. */
@@ -40,6 +43,7 @@ export class PlainStream {
   #opening = new AbortController();
   #isOpening = false;
   #wellAtMs = performance.now();
+  #askedAtMs = -Infinity;
   #answered = true;
   #listener = () => {};
   #pass;
@@ -98,6 +102,7 @@ export class PlainStream {
     if (this.failure || this.#opening.signal.aborted) return;
     if (this.#isOpening || (state !== 'loading' && state !== 'stalled' && this.shown !== undefined)) this.#wellAtMs = nowMs;
     if (nowMs - this.#wellAtMs >= REOPEN_MS) this.#open();
+    else if (nowMs - this.#wellAtMs >= ASK_MS && this.#askedAtMs < this.#wellAtMs) this.#askOfTicket(nowMs);
     const plays = state !== 'paused' && state !== 'ended' && this.isPlaced && !video.error;
     if (plays && video.paused) video.play().catch(({ name }) => name === 'NotAllowedError' && this.#block(true));
     if (!plays && !video.paused) video.pause();
@@ -155,6 +160,13 @@ export class PlainStream {
     this.isBlocked = blocked;
     this.gain = this.#gain;
     this.#listener();
+  }
+
+  /** @param {number} nowMs */
+  #askOfTicket(nowMs) {
+    const { signal } = this.#opening;
+    this.#askedAtMs = nowMs;
+    this.#notes.ofCamera(this.camera).catch(error => error instanceof ViewerError && !signal.aborted && this.#refuse(error));
   }
 
   async #open() {

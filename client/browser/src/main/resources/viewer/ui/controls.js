@@ -11,6 +11,9 @@ const IDLE_MS = 3000;
 /** A press that moves the view by less than this is a tap. */
 const TAP_PX = 8;
 
+/** As `--thumb` in player.css. Its center stops half of this from each end of the bar. */
+const THUMB_PX = 16;
+
 /** How far each key seeks while the bar has the focus. @type {Record<string, number | undefined>} */
 const SEEK_KEYS_MS = { ArrowLeft: -5000, ArrowRight: 5000, PageDown: -60_000, PageUp: 60_000 };
 
@@ -68,6 +71,12 @@ export class Controls {
   partAt(positionMs) {
     const { fromMs, durationMs } = this.#player.playhead;
     return (positionMs - fromMs) / (durationMs - fromMs);
+  }
+
+  /** Where the thumb would be, from the left of the controls. @param {number} positionMs */
+  pixelsAt(positionMs) {
+    const { offsetLeft, offsetWidth } = this.#bar;
+    return offsetLeft + THUMB_PX / 2 + this.partAt(positionMs) * (offsetWidth - THUMB_PX);
   }
 
   /** What `toggle` would do. */
@@ -138,7 +147,7 @@ export class Controls {
     }
     for (const type of /** @type {const} */ (['pointermove', 'pointerleave'])) {
       view.listen(bar, type, ({ pointerType, offsetX }) => {
-        this.#hover = type === 'pointermove' && pointerType === 'mouse' ? clamp(offsetX / bar.offsetWidth, 0, 1) : undefined;
+        this.#hover = type === 'pointermove' && pointerType === 'mouse' ? clamp((offsetX - THUMB_PX / 2) / (bar.offsetWidth - THUMB_PX), 0, 1) : undefined;
       });
     }
     // A bar that kept the focus after a click would take the arrow keys for itself.

@@ -83,7 +83,7 @@ export class Messages {
   #count(heading, step, leftMs) {
     const view = this.#view;
     const wholeMs = 1000 * Math.ceil(Math.max(0, leftMs) / 1000);
-    const [count, rest] = [Math.floor(wholeMs / DAY_MS), clock(wholeMs % DAY_MS)];
+    const [count, rest] = [Math.floor(wholeMs / DAY_MS), clock(wholeMs % DAY_MS, wholeMs >= DAY_MS)];
     this.#showPanel(true);
     view.byId('error-details').hidden = true;
     view.fill({ 'error-heading': heading, 'error-step': step, 'error-action': '', countdown: count ? view.say(count === 1 ? 'day' : 'days', { count, clock: rest }) : rest });

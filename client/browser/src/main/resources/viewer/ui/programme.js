@@ -80,7 +80,7 @@ export class Programme {
     if (thumbnail) this.#paint('thumbnail', thumbnail); // The last one stays until the next has come.
     view.fill({ 'preview-song': notes.songs[notes.songAt(aimedMs)]?.title ?? '', 'preview-time': controls.timeAt(aimedMs).split(' ')[0] });
     const bar = view.byId('seek');
-    preview.style.setProperty('--at', `${bar.offsetLeft + controls.partAt(aimedMs) * bar.offsetWidth}px`);
+    preview.style.setProperty('--at', `${controls.pixelsAt(aimedMs)}px`);
     preview.style.setProperty('--above', `${view.byId('controls').offsetHeight - bar.offsetTop}px`);
   }
 

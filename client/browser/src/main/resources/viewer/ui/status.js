@@ -43,7 +43,9 @@ export class Status {
     const unserved = inLobby && ((this.#wasOnline && !navigator.onLine) || !player.isServed);
     if (!(waiting || unserved || isLost) || (playhead.unseen && !isLost)) this.#movingAtMs = nowMs;
     const explanation = () => (isLost ? new ViewerError('picture-lost', 'The WebGL context is lost.') : player.whyWaiting(navigator.onLine, nowMs));
-    const trouble = nowMs - this.#movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined;
+    // The lobby's own words would be false for a viewer who has been refused a place in it.
+    const isShutOut = unserved && explanation().kind === 'full';
+    const trouble = isShutOut || nowMs - this.#movingAtMs >= EXPLAIN_WAIT_MS ? explanation() : undefined;
     if (inLobby && !(isLost && trouble)) this.#messages.showLobby(title, player.status.untilStartMs, trouble);
     else this.#messages.show(failure ?? trouble);
     this.#showNotice(inLobby, nowMs);
@@ -60,7 +62,7 @@ export class Status {
     let word;
     if (nowMs - this.#player.refusedAtMs < REFUSAL_MS) word = 'no-camera';
     else if (status.showingOver) word = playhead.state === 'ended' || playhead.state === 'held' ? 'over' : 'replaying';
-    else if (playhead.state === 'ended') word = 'ended';
+    else if (playhead.state === 'ended') word = this.#player.playsPart ? 'part-ended' : 'ended';
     else if (nowMs - this.#inStepAtMs >= EXPLAIN_WAIT_MS) word = 'ahead';
     if (word !== this.#notice.word || playhead.unseen) this.#notice = { word, sinceMs: nowMs };
     this.#messages.showNotice(word, nowMs - this.#notice.sinceMs >= READING_MS);

@@ -1,5 +1,6 @@
 // All data reaches the page as text.
 
+import { trusted } from '../trusted.js';
 import WORDS from '../words.json' with { type: 'json' };
 import styles from './player.css';
 import markup from './player.html';
@@ -12,6 +13,8 @@ import markup from './player.html';
 export class View {
   #closer = new AbortController();
   signal = this.#closer.signal;
+
+  /** @type {Partial<Record<Word, string>>} */
   #words;
   #elements;
 
@@ -23,7 +26,7 @@ export class View {
     const sheet = new CSSStyleSheet();
     sheet.replaceSync(styles);
     scope.adoptedStyleSheets = [...scope.adoptedStyleSheets, sheet];
-    const parts = [...Object.assign(document.createElement('template'), { innerHTML: markup }).content.children];
+    const parts = [...Object.assign(document.createElement('template'), { innerHTML: trusted.createHTML(markup) }).content.children];
     root.append(...parts);
     root.classList.add('lumen');
     root.classList.toggle('bare', !controls);
@@ -35,7 +38,7 @@ export class View {
 
     this.root = root;
     this.locale = locale;
-    this.#words = words;
+    this.#words = { 'part-ended': words.ended, ...words }; // A host's language comes before the finer word.
     this.#elements = new Map([...root.querySelectorAll('[id]')].map(it => [it.id, /** @type {HTMLElement} */ (it)]));
     for (const [name, color] of Object.entries(colors)) root.style.setProperty(`--lumen-${name}`, color ?? null);
     for (const it of root.querySelectorAll('[data-text]')) it.textContent = this.say(/** @type {Word} */ (it.getAttribute('data-text')));
@@ -108,10 +111,10 @@ export class View {
 export const isShortcut = ({ key, repeat, ctrlKey, metaKey, target }, letter) =>
   key.toLowerCase() === letter && !repeat && !ctrlKey && !metaKey && !(target instanceof HTMLSelectElement);
 
-/** Such as 2:08 or 1:02:08. @param {number} ms */
-export function clock(ms) {
+/** Such as 2:08 or 1:02:08. @param {number} ms @param {boolean} withHours even if there are none */
+export function clock(ms, withHours = false) {
   if (!Number.isFinite(ms)) return '–';
   const [hours, minutes, seconds] = [ms / 3_600_000, (ms / 60_000) % 60, (ms / 1000) % 60].map(Math.floor);
   const pad = (/** @type {number} */ part) => String(part).padStart(2, '0');
-  return `${hours ? `${hours}:${pad(minutes)}` : minutes}:${pad(seconds)}`;
+  return `${hours || withHours ? `${hours}:${pad(minutes)}` : minutes}:${pad(seconds)}`;
 }

@@ -9,9 +9,16 @@ const { sampleRate } = SOUND_CONFIG;
 /** A listener notices sound that leads the picture by about 45 ms. The device's two clocks take many minutes to drift so far. */
 const MOST_DRIFT_S = 0.03;
 
+/** Safari's own choice for Web Audio is a session that the ring switch mutes. A host's choice stands. */
+function openContext() {
+  const session = Reflect.get(navigator, 'audioSession');
+  if (session?.type === 'auto') session.type = 'playback';
+  return new AudioContext({ sampleRate, latencyHint: 'playback' });
+}
+
 /** The device's loudspeakers and their clock. All cameras' sounds go by it, so one takes over from another to the sample. */
 export class Speaker {
-  context = new AudioContext({ sampleRate, latencyHint: 'playback' });
+  context = openContext();
   output = new GainNode(this.context);
   ears = new Ears(this.output);
 

@@ -61,6 +61,14 @@ class PreparingTest {
   }
 
   @Test
+  void aPlaceInTheFirstSecondAfterASongBeginsThatSong() {
+    rig = preparing(10_000_000);
+    rig.player.limitTo(new ShowRange(5, 10));
+
+    assertThat(rig.player.stats().positionUs()).isEqualTo(5_000_000);
+  }
+
+  @Test
   void aPositionPastTheEndNeedsOnlyTheShowsLength() {
     rig = preparing(TinyShow.SEGMENTS * 2_000_000L);
     assertThat(rig.player.isPrepared(rig.nowUs)).isFalse();

@@ -63,8 +63,8 @@ final class DashboardPages implements HttpHandler {
       headers.set("x-content-type-options", "nosniff");
       headers.set("cache-control", "no-store");
       Matcher mailed = MAILED.matcher(path);
-      if (!exchange.getRequestMethod().equals("GET")) {
-        headers.set("allow", "GET");
+      if (!List.of("GET", "HEAD").contains(exchange.getRequestMethod())) {
+        headers.set("allow", "GET, HEAD");
         exchange.sendResponseHeaders(405, -1);
       } else if (path.startsWith("/api/") && !isAdmitted(exchange)) {
         headers.set("www-authenticate", "Bearer");
@@ -175,7 +175,11 @@ final class DashboardPages implements HttpHandler {
   private static void send(HttpExchange exchange, int status, String type, byte[] body)
       throws IOException {
     exchange.getResponseHeaders().set("content-type", type);
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(status, -1);
+    } else {
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
   }
 }

@@ -76,8 +76,13 @@ final class FleetState {
         events.add(new Event(nowMs, id, Event.Kind.ADDED, reading.health(), 0));
       }
       ViewingIds had = node.reading().viewings();
-      if ((asked.test(id) || !node.knows(reading))
-          && node.update(reading, figuresOfSite(member, round), nowMs, events)) {
+      boolean lost =
+          (asked.test(id) || !node.knows(reading))
+              && node.update(reading, figuresOfSite(member, round), nowMs, events);
+      if (lost || reading.health() == Health.SILENT) {
+        losses.values().forEach(loss -> loss.forget(id));
+      }
+      if (lost) {
         losses.put(id, new LostAudience(had, nowMs));
       }
       present.put(id, node);
@@ -131,7 +136,7 @@ final class FleetState {
     String wanted = id.isEmpty() ? busiest : id;
     return cluster.sites().stream()
         .filter(edge -> edge.id().equals(wanted) || edge.machines().site().equals(wanted))
-        .findFirst()
+        .min(Comparator.comparing(edge -> !edge.id().equals(wanted)))
         .map(this::view);
   }
 

@@ -22,6 +22,11 @@ final class LostAudience {
     foundBySite.merge(site, found, Integer::sum);
   }
 
+  /** The site has been lost in turn, with those that it had taken in. */
+  void forget(String site) {
+    foundBySite.remove(site);
+  }
+
   int foundAt(String site) {
     return foundBySite.getOrDefault(site, 0);
   }

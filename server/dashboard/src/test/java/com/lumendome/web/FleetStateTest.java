@@ -100,6 +100,19 @@ class FleetStateTest {
   }
 
   @Test
+  void aSiteThatIsLostInTurnHasTakenNobodyIn() {
+    play(0, "s1", having(0, 6));
+    play(5_000, "s2", having(6, 10));
+    play(500, "s1", SILENT);
+    play(1_000, "s2", having(0, 10));
+    assertThat(site(1).takeovers()).containsExactly(new Takeover("s1", 6));
+    play(500, "s2", SILENT);
+    assertThat(site(1).takeovers()).isEmpty();
+    play(500, "s2", having(0, 0));
+    assertThat(site(1).takeovers()).isEmpty();
+  }
+
+  @Test
   void aFailoverCountsNeitherNewcomersNorLaterArrivals() {
     play(0, "s1", having(0, 3));
     play(5_000, "s2", having(3, 13));

@@ -5,6 +5,7 @@ import com.lumendome.control.ControlLog;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ErasuresClient;
 import com.lumendome.state.catalogue.ShowCatalogue;
+import com.lumendome.state.catalogue.ShowEntry;
 import com.lumendome.state.catalogue.Version;
 import com.lumendome.state.map.MapState;
 import com.lumendome.tickets.NodeAccess;
@@ -12,9 +13,14 @@ import com.lumendome.transport.client.OperatorClient;
 import com.lumendome.transport.http.HttpError;
 import com.lumendome.transport.http.Request;
 import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 
 /** How an origin asks the rest of the cluster on a shop's behalf. Calls block. */
 record Inquiry(Node node, NodeAccess access) {
+  private static final int SHORT_ID_DIGITS = 8;
+
   ControlLog log() {
     return access.log();
   }
@@ -42,11 +48,24 @@ record Inquiry(Node node, NodeAccess access) {
         silence);
   }
 
-  /** It may have been unpublished since. */
+  /** It may have been unpublished since. The first digits of an id do, as tables print them. */
   Version version(String idOrTitle) {
-    return log()
-        .part(ShowCatalogue.KIND)
+    ShowCatalogue catalogue = log().part(ShowCatalogue.KIND);
+    return catalogue
         .version(idOrTitle)
+        .or(() -> byShortId(catalogue, idOrTitle.toLowerCase(Locale.ROOT)))
         .orElseThrow(() -> new HttpError(404, "no show has this id or title"));
+  }
+
+  private static Optional<Version> byShortId(ShowCatalogue catalogue, String digits) {
+    if (digits.length() < SHORT_ID_DIGITS) {
+      return Optional.empty();
+    }
+    List<String> ids =
+        catalogue.all().stream().map(ShowEntry::id).filter(id -> id.startsWith(digits)).toList();
+    if (ids.size() > 1) {
+      throw new HttpError(400, "the ids of several shows begin with these digits");
+    }
+    return ids.stream().findAny().flatMap(catalogue::version);
   }
 }

@@ -176,7 +176,7 @@ public final class PlayClock {
 
   /** Before the start: a position outside the buffer's range becomes the beginning of it. */
   public void enterRange() {
-    if (segment() < buffer.range().fromS() || segment() > buffer.range().untilS()) {
+    if (segment() < buffer.range().fromS() || segment() >= buffer.range().untilS()) {
       moveTo(buffer.range().fromS() * Grid.SEGMENT_US, atUs);
     }
   }

@@ -2,6 +2,7 @@ package com.lumendome.system.browser;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.lumendome.config.ClusterFile;
@@ -10,9 +11,12 @@ import com.lumendome.system.cluster.Launched;
 import com.lumendome.system.cluster.LiveCluster;
 import com.lumendome.system.video.CellFilm;
 import com.lumendome.system.video.FfmpegDecoder;
+import com.lumendome.testing.KnownBug;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -174,6 +178,7 @@ class BrowserEmbeddingIT {
     browser.awaitTrue("player.positionMs === 3000 && inside('time').textContent === '0:00 / 0:03'");
     run("player.play()");
     browser.awaitTrue("player.state === 'ended' && inside('time').textContent === '0:03 / 0:03'");
+    assertThat(run("return inside('notice').textContent")).asString().startsWith("This part");
     assertThat(run("player.play(); return [player.positionMs, player.durationMs]"))
         .isEqualTo(List.of(3_000L, 6_000L));
   }
@@ -212,6 +217,23 @@ class BrowserEmbeddingIT {
   }
 
   @Test
+  @KnownBug(journal = "camera-chosen-at-the-end", failsWith = "the camera on screen")
+  void aCameraThatIsChosenAtTheEndIsShown() {
+    lumen("publish", "pit", "--from=film");
+    run(
+        "window.player = await watch('lea', { ticket: '%s', startMs: 7000 })"
+            .formatted(lumen("ticket", "film", "lea", "--camera=pit").strip()));
+    browser.awaitTrue("player.state === 'ended' && /drawn at/.test(inside('medium').textContent)");
+    String script =
+        """
+        player.switchCamera(1);
+        await new Promise(done => { player.addEventListener('camerachange', done); setTimeout(done, 4000); });
+        return player.camera;
+        """;
+    assertThat(run(script)).as("the camera on screen").isEqualTo(1L);
+  }
+
+  @Test
   void aHostsMistakeIsNamedAndABadTicketIsAnEvent() {
     String script =
         """
@@ -232,6 +254,113 @@ class BrowserEmbeddingIT {
                 "The Lumen player has no word 'plai'.",
                 "bad-ticket",
                 1L));
+  }
+
+  @Test
+  void aPressOnTheSeekBarGoesToTheTimeThatItsPreviewNames() throws Exception {
+    run("window.player = await watch('flo', { paused: true, ticket: '%s' })".formatted(cluster.ticket("flo")));
+    browser.awaitTrue("player.state === 'paused' && !inside('seek').disabled");
+    for (String x : List.of("left + 9", "right - 30")) {
+      String box = "inside('seek').getBoundingClientRect().";
+      new Actions(browser.driver)
+          .moveToLocation((int) browser.number(box + x), (int) browser.number(box + "top + 20"))
+          .click()
+          .perform();
+      assertThat(
+              browser.strings(
+                  """
+                  player.pause(); // It redraws.
+                  return ['preview-time', 'time'].map(id => inside(id).textContent.split(' ')[0]);
+                  """))
+          .map(time -> 60 * Integer.parseInt(time.split(":")[0]) + Integer.parseInt(time.split(":")[1]))
+          .satisfies(times -> assertThat(times.getFirst()).isCloseTo(times.getLast(), within(1)));
+    }
+  }
+
+  @Test
+  void aPlayerKeepsItsPositionWhenItIsDestroyed() {
+    run("window.player = await watch('gil', {})");
+    browser.awaitTrue("player.positionMs > 0");
+    assertThat(run("const { positionMs } = player; player.destroy(); return player.positionMs - positionMs"))
+        .isEqualTo(0L);
+  }
+
+  @Test
+  void theShopSellsOneTicketForADoubleClickAndSaysWhenItCannotBeReached() {
+    browser.open(address.resolve("/?from=mail"));
+    String script =
+        """
+        let orders = 0;
+        window.fetch = () => new Promise((_, fail) => { orders++; setTimeout(fail, 0, new TypeError('offline')); });
+        order.viewer.value = 'hal';
+        order.querySelector('button').click();
+        order.querySelector('button').click();
+        return orders;
+        """;
+    assertThat(run(script)).isEqualTo(1L);
+    browser.awaitText("#status", "cannot be reached");
+    browser.awaitTrue("!order.querySelector('button').disabled");
+  }
+
+  @Test
+  void aSmallPlayerHasRoomForWhatItSays() {
+    String script =
+        """
+        stage.style = 'width: 358px; height: 201px';
+        (await import('/lumen.js')).mount(stage, { ticket: 'x', sites: ['wss://a.invalid'] });
+        const lost = ids => ids.filter(id => {
+          const { left, width, top, bottom } = inside(id).getBoundingClientRect();
+          return [top + 1, bottom - 1].some(y => !inside(id).contains(inside(id).getRootNode().elementFromPoint(left + width / 2, y)));
+        });
+        const fill = texts => Object.entries(texts).forEach(([id, textContent]) => Object.assign(inside(id), { textContent, hidden: false }).style.pointerEvents = 'auto');
+
+        fill({ 'error-heading': 'You are watching somewhere else', 'error-action': 'Watch here' });
+        const found = lost(['error-heading', 'error-step', 'error-action']);
+        fill({ 'error-heading': 'A long title '.repeat(30), 'error-action': '', countdown: '5:00' });
+        found.push(...lost(['countdown']));
+
+        inside('error').hidden = true;
+        inside('error').parentNode.dataset.state = 'paused';
+        inside('advice').before(inside('allow-sound'));
+        fill({ notice: 'The show has ended. You can replay it.', 'allow-sound': 'Turn the sound on', caption: 'One line\\nand another', choices: '' });
+        const lists = ['Stage', 'A long song '.repeat(9), 'Norwegian'].map(text => {
+          const list = inside('choices').appendChild(document.createElement('select'));
+          list.add(new Option(text));
+          return list;
+        });
+        return [...found, ...lost(['notice', 'allow-sound', 'caption']), ...lists.filter(it => it.offsetWidth < 70).map(it => it.value)];
+        """;
+    assertThat(run(script)).isEqualTo(List.of());
+  }
+
+  @Test
+  void aCountdownOfDaysNamesItsHoursAndNeedsNoFileButTheScript() {
+    String opens = Instant.now().plus(Duration.ofDays(2).plusMinutes(30)).toString();
+    run("await watch('ida', { ticket: '%s' })".formatted(lumen("ticket", "film", "ida", "--opens=" + opens).strip()));
+    browser.awaitTrue("inside('countdown').textContent");
+    assertThat(run("return inside('countdown').textContent")).asString().matches("2 days, 0:..:..");
+    assertThat(browser.strings("return performance.getEntriesByType('resource').map(it => it.name)"))
+        .noneMatch(name -> name.endsWith(".svg"));
+  }
+
+  @Test
+  void aPageThatRequiresTrustedTypesPlays() {
+    run(
+        """
+        document.head.append(Object.assign(document.createElement('meta'), { httpEquiv: 'Content-Security-Policy', content: "require-trusted-types-for 'script'; trusted-types lumen" }));
+        window.player = await watch('jo', {});
+        """);
+    browser.awaitTrue("/drawn at [1-9]/.test(inside('medium').textContent)");
+  }
+
+  @Test
+  void anElementOfAnotherFrameIsRefusedAsThat() {
+    String script =
+        """
+        const { body } = stage.appendChild(document.createElement('iframe')).contentDocument;
+        return watch('kim', {}, body).catch(error => error.message);
+        """;
+    assertThat(run(script)).asString().contains("another frame");
   }
 
   private static String lumen(String command, String... arguments) {

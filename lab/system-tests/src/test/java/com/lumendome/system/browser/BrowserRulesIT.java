@@ -45,6 +45,87 @@ class BrowserRulesIT {
         .isEqualTo(List.of("pass-b", 2000L, List.of("first", "second"), List.of("second")));
   }
 
+  @Test
+  void aPlaceBelongsToThePartOfTheShowThatWasPlayed() {
+    String script =
+        """
+        const { recall, remember } = await import('./memory.js');
+        const tab = { get() {}, set() {} };
+        const visit = (ticket, fromS, untilS) => recall({ ticket, viewer: 'ann', show: 'x', sites: [], fromS, untilS }, tab);
+        remember(visit('whole', 0, 0), tab)({ positionMs: 102000 });
+        remember(visit('preview', 0, 30), tab)({ positionMs: 12000 });
+        const places = [visit('whole', 0, 0), visit('new', 0, 0), visit('new', 0, 30), visit('new', 100, 200)].map(it => it.positionMs);
+        localStorage.clear();
+        return places;
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of(102_000L, 102_000L, 12_000L, 0L));
+  }
+
+  /** Safari's usual session for Web Audio is muted by the ring switch. */
+  @Test
+  void theSoundAsksForAPlaybackSessionUnlessTheHostHasChosenOne() {
+    String script =
+        """
+        const { Speaker } = await import('./video/speaker.js');
+        return ['auto', 'ambient'].map(type => {
+          Object.defineProperty(navigator, 'audioSession', { value: { type }, configurable: true });
+          new Speaker().context.close();
+          return navigator.audioSession.type;
+        });
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of("playback", "ambient"));
+  }
+
+  @Test
+  void aViewerWhoIsRefusedAPlaceBeforeAShowingIsToldSoAtOnce() {
+    String script =
+        """
+        const { Status } = await import('./ui/status.js');
+        const player = { isInLobby: true, isServed: false, playhead: {}, status: {}, whyWaiting: () => ({ kind: 'full' }) };
+        let said;
+        const messages = { showLobby: (title, leftMs, trouble) => { said = trouble?.kind ?? 'in the lobby'; }, showNotice() {} };
+        new Status({ root: document.createElement('p'), fill() {} }, messages, player, {}).show('', performance.now());
+        return said;
+        """;
+    assertThat(run(script, 0)).isEqualTo("full");
+  }
+
+  @Test
+  void aListWithNothingChosenSaysWhatItIsFor() {
+    String script =
+        """
+        const row = document.createElement('div');
+        const choices = new (await import('./ui/choices.js')).Choices({ byId: () => row, say: () => 'Song' });
+        let chosen;
+        choices.add(() => ({ word: 'song', options: ['1. Oslo', '2. Bergen'], chosen }));
+        return [-1, 0, -1].map(it => {
+          chosen = it;
+          choices.show();
+          return row.firstChild.selectedOptions[0]?.text ?? '';
+        });
+        """;
+    assertThat(run(script, 0)).isEqualTo(List.of("Song", "1. Oslo", "Song"));
+  }
+
+  /** The element has never loaded, so it waits, as it does when its segments are refused. */
+  @Test
+  void aPlainStreamThatWaitsAsksOfItsTicketBeforeTheWaitIsExplained() {
+    String script =
+        """
+        const [{ PlainStream }, { refusal }, { EXPLAIN_WAIT_MS }] = await Promise.all(['./plain/stream.js', './error.js', './ui/status.js'].map(it => import(it)));
+        let cause = new Error('no answer');
+        const stream = new PlainStream({ ofCamera: async () => { throw cause; } }, { positionMs: 0 }, { camera: 0, paused: false });
+        const turn = () => new Promise(wake => setTimeout(wake));
+        const beganMs = performance.now();
+        await turn();
+        cause = refusal('bad-ticket', 'refunded');
+        stream.tick(beganMs + EXPLAIN_WAIT_MS - 1);
+        await turn();
+        return stream.failure === cause;
+        """;
+    assertThat(run(script, 0)).isEqualTo(true);
+  }
+
   /** Firefox connects one socket to an address at a time, whatever the name and the port. */
   @Test
   void aSocketThatWaitsBehindAStuckOneHasThatClosedIfItsOwnSiteAnswers() {

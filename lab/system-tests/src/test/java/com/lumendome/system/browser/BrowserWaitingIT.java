@@ -73,6 +73,13 @@ class BrowserWaitingIT {
         browser.awaitTrue("document.body.dataset.state === 'ended'");
         await().atMost(WAIT).until(cy::stats, it -> it.positionUs() > 2_000_000);
         browser.awaitTrue("document.body.dataset.state === 'ended'");
+
+        String title = browser.texts("#title").getFirst();
+        browser.open(URI.create("about:blank"));
+        browser.open(URI.create(links.with(cluster.ticket("di"))));
+        browser.awaitText("#error", "waiting for a place");
+        browser.await(() -> assertThat(browser.texts("#title")).containsExactly(title));
+        assertThat(title).isNotEmpty();
       }
     }
   }

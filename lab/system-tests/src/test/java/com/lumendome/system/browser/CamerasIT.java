@@ -165,8 +165,7 @@ class CamerasIT {
 
   @Test
   void aBrowserWithoutDecodersPlaysThePlainRenditionWithinItsTicket() throws Exception {
-    publish("red", 150, 2, "--plain");
-    publish("green", 106, 2, "--plain");
+    publishPlainRenditions();
     browser.resize(200, 160);
     playWithoutDecoders("gus", "--from-s=3", "--until-s=10");
     browser.awaitTrue("pictures.length > 0 && seek.min === '4'");
@@ -190,6 +189,51 @@ class CamerasIT {
     lumen("revoke", "--viewer=fay");
     choose("camera", 0);
     browser.awaitText("#error", "^This ticket has been cancelled");
+  }
+
+  @Test
+  void aPlainRenditionBeginsAtTheCameraThatWasLeft() throws Exception {
+    publishPlainRenditions();
+    browser.resize(200, 160);
+    playWithoutDecoders("hal", "--camera=green");
+    browser.awaitTrue("pictures.length > 0");
+    choose("camera", 1);
+    browser.awaitTrue("history.state.camera === 1");
+    try (AutoCloseable _ = browser.beforeEachPage("delete window.VideoDecoder")) {
+      browser.driver.navigate().refresh();
+    }
+    browser.awaitTrue("medium.textContent.includes('plain rendition') && !seek.disabled");
+    assertThat(browser.number("camera.selectedIndex")).isOne();
+    assertThat(browser.texts("#notice")).noneMatch(it -> it.contains("not available"));
+  }
+
+  @Test
+  void aSeekToTheEndOfAPlainRenditionsPartEndsIt() throws Exception {
+    publishPlainRenditions();
+    browser.resize(200, 160);
+    String ticket = lumen("ticket", "red", "ida", "--from-s=4", "--until-s=8").strip();
+    String link = VideoPage.link(cluster, folder, "ida").toString();
+    browser.open(URI.create("about:blank"));
+    try (AutoCloseable _ = browser.beforeEachPage("delete window.VideoDecoder")) {
+      browser.open(URI.create(link.replaceFirst("ticket=[^&]+", "ticket=" + ticket)));
+    }
+    browser.awaitTrue("seek.value > 4");
+    browser.driver.executeScript("seek.value = seek.max; seek.dispatchEvent(new Event('change'))");
+    browser.awaitTrue("document.body.dataset.state === 'ended'");
+    browser.driver.executeScript("play.click()");
+    browser.awaitTrue("document.body.dataset.state === 'playing'");
+
+    // After a reload, the element goes there with nothing in hand.
+    browser.driver.executeScript(
+        """
+        localStorage.setItem('lumen-viewing copy', JSON.stringify({ ...history.state, ticket: 'copy', positionMs: 7999, placedAtMs: 9e12 }));
+        """);
+    try (AutoCloseable _ = browser.beforeEachPage("delete window.VideoDecoder")) {
+      browser.driver.navigate().refresh();
+    }
+    browser.awaitTrue("!seek.disabled");
+    assertThat(browser.number("seek.value")).isGreaterThan(7.5);
+    browser.awaitTrue("document.body.dataset.state === 'ended'");
   }
 
   @Test
@@ -268,6 +312,13 @@ class CamerasIT {
   private static void play(String viewer, String... options) throws Exception {
     browser.open(VideoPage.link(cluster, folder, viewer, options));
     browser.awaitTrue(PLAYS);
+  }
+
+  private static void publishPlainRenditions() throws Exception {
+    if (!Files.exists(folder.resolve("red.mp4"))) {
+      publish("red", 150, 2, "--plain");
+      publish("green", 106, 2, "--plain");
+    }
   }
 
   private static void playWithoutDecoders(String viewer, String... options) throws Exception {

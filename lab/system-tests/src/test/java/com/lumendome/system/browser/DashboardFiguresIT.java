@@ -149,6 +149,43 @@ class DashboardFiguresIT {
   }
 
   @Test
+  void aMachineWithItsSitesIdHasItsOwnPanel() throws IOException {
+    open(3, text -> twoMachinesInOslo(text).replace("oslo", "s2"));
+    browser.find("#rows [data-site=s3] button").click();
+    browser.awaitText("#site h2", "s3");
+    browser.find("#rows [data-site=s2] button").click();
+    browser.awaitText("#site h2", "s[12]");
+    assertThat(browser.texts("#site h2")).containsExactly("s2");
+  }
+
+  @Test
+  void aMachinesWarningsAreWholeAndItsChartsStayInItsPanel() throws IOException {
+    open(3, DashboardFiguresIT::twoMachinesInOslo);
+    browser.resize(1280, 800);
+    sites.warnings.put("s1", List.of("one thing ".repeat(25), "another ".repeat(30), "the last"));
+    browser.driver.executeScript("location.search = '?site=s1'");
+    browser.awaitText("#steering p", "the last");
+    assertThat(browser.overflows("html, #steering")).isFalse();
+    browser.driver.executeScript("site.scrollTop = site.scrollHeight");
+    assertThat(browser.number("charts.getBoundingClientRect().bottom"))
+        .isLessThan(browser.number("site.getBoundingClientRect().bottom"));
+  }
+
+  @Test
+  void aHeatMapThatIsNotAnsweredNamesTheOrigins() throws IOException {
+    open(1, text -> text);
+    browser.driver.executeScript(
+        """
+        const real = fetch;
+        window.fetch = (path, options) => path.includes('heat') ? Promise.reject(new DOMException('signal timed out', 'TimeoutError')) : real(path, options);
+        """);
+    browser.find("#open-heat").click();
+    browser.find("#heat-show").sendKeys("encore\n");
+    browser.awaitText("#heat-note", "signal|origin");
+    assertThat(browser.texts("#heat-note").getFirst()).startsWith("No origin has answered");
+  }
+
+  @Test
   void movesThatFailDoNotBuryACrash() throws IOException {
     open(10, text -> text);
     sites.crash("s1");

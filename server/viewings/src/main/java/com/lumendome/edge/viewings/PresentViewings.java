@@ -1,6 +1,10 @@
 package com.lumendome.edge.viewings;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.lumendome.edge.viewings.archive.Ending;
+import com.lumendome.media.Digest;
+import com.lumendome.protocol.Hello;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,8 +31,8 @@ public final class PresentViewings {
    * As an edge's status has it.
    *
    * @param moved viewings that have just gone to another site, or lost their connection
-   * @param unnamed players that have stayed for a while without a report, which alone gives a
-   *     number
+   * @param unnamed players that have stayed for a while with neither a mark nor a report to
+   *     give them a number
    */
   @SuppressWarnings("ArrayRecordComponent") // It is only written as JSON.
   public record Snapshot(long[] playing, long[] moved, int unnamed) {}
@@ -43,13 +47,20 @@ public final class PresentViewings {
     this.clockUs = clockUs;
   }
 
-  /** At a stay's first bid, and again at its first report. */
-  void plays(ViewingTap connection, Viewings.Key key) {
+  /**
+   * At a stay's first bid, and again at its first report. A site that is short of CPU gets few
+   * reports, so the number is made of the viewing's mark, which the hello has too.
+   */
+  void plays(ViewingTap connection, Viewings.Key key, Hello hello) {
+    Long marked = hello.counter() < Hello.MARKS ? key.viewing() : Long.valueOf(hello.counter());
     OptionalLong id =
-        key.viewing() == null
-            ? OptionalLong.empty()
-            : OptionalLong.of(LastReports.idOf(key) >>> (Long.SIZE - ID_BITS));
+        marked == null ? OptionalLong.empty() : OptionalLong.of(idOf(key.viewer(), marked));
     stays.put(connection, new Stay(id, clockUs.getAsLong()));
+  }
+
+  private static long idOf(String viewer, long marked) {
+    String name = Math.floorMod(marked, Hello.MARKS) + " " + viewer;
+    return Digest.of(name.getBytes(UTF_8)).word0() >>> (Long.SIZE - ID_BITS);
   }
 
   void ends(ViewingTap connection, Ending ending) {

@@ -231,7 +231,7 @@ public final class ViewingTap {
         viewings.countRescue();
       }
       now.watch = new PlayheadWatch(now.hello, now.helloUs, viewings.anchor(key(null)));
-      viewings.audience().plays(this, key(viewing));
+      viewings.audience().plays(this, key(viewing), now.hello);
     }
     now.watch.follow(bid.playhead(), nowUs);
     if (now.justReported) {
@@ -259,7 +259,7 @@ public final class ViewingTap {
     if (viewing == null) {
       viewing = report.viewing();
       if (now.bid != null) {
-        viewings.audience().plays(this, key(viewing));
+        viewings.audience().plays(this, key(viewing), now.hello);
       }
     }
     if (isOwn(report) && now.hello.can(Ability.REPORT)) {
