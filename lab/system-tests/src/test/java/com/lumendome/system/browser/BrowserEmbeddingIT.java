@@ -258,7 +258,9 @@ class BrowserEmbeddingIT {
 
   @Test
   void aPressOnTheSeekBarGoesToTheTimeThatItsPreviewNames() throws Exception {
-    run("window.player = await watch('flo', { paused: true, ticket: '%s' })".formatted(cluster.ticket("flo")));
+    run(
+        "window.player = await watch('flo', { paused: true, ticket: '%s' })"
+            .formatted(cluster.ticket("flo")));
     browser.awaitTrue("player.state === 'paused' && !inside('seek').disabled");
     for (String x : List.of("left + 9", "right - 30")) {
       String box = "inside('seek').getBoundingClientRect().";
@@ -272,7 +274,9 @@ class BrowserEmbeddingIT {
                   player.pause(); // It redraws.
                   return ['preview-time', 'time'].map(id => inside(id).textContent.split(' ')[0]);
                   """))
-          .map(time -> 60 * Integer.parseInt(time.split(":")[0]) + Integer.parseInt(time.split(":")[1]))
+          .map(
+              time ->
+                  60 * Integer.parseInt(time.split(":")[0]) + Integer.parseInt(time.split(":")[1]))
           .satisfies(times -> assertThat(times.getFirst()).isCloseTo(times.getLast(), within(1)));
     }
   }
@@ -281,7 +285,9 @@ class BrowserEmbeddingIT {
   void aPlayerKeepsItsPositionWhenItIsDestroyed() {
     run("window.player = await watch('gil', {})");
     browser.awaitTrue("player.positionMs > 0");
-    assertThat(run("const { positionMs } = player; player.destroy(); return player.positionMs - positionMs"))
+    assertThat(
+            run(
+                "const { positionMs } = player; player.destroy(); return player.positionMs - positionMs"))
         .isEqualTo(0L);
   }
 
@@ -336,10 +342,13 @@ class BrowserEmbeddingIT {
   @Test
   void aCountdownOfDaysNamesItsHoursAndNeedsNoFileButTheScript() {
     String opens = Instant.now().plus(Duration.ofDays(2).plusMinutes(30)).toString();
-    run("await watch('ida', { ticket: '%s' })".formatted(lumen("ticket", "film", "ida", "--opens=" + opens).strip()));
+    run(
+        "await watch('ida', { ticket: '%s' })"
+            .formatted(lumen("ticket", "film", "ida", "--opens=" + opens).strip()));
     browser.awaitTrue("inside('countdown').textContent");
     assertThat(run("return inside('countdown').textContent")).asString().matches("2 days, 0:..:..");
-    assertThat(browser.strings("return performance.getEntriesByType('resource').map(it => it.name)"))
+    assertThat(
+            browser.strings("return performance.getEntriesByType('resource').map(it => it.name)"))
         .noneMatch(name -> name.endsWith(".svg"));
   }
 

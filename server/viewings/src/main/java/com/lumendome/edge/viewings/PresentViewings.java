@@ -31,8 +31,8 @@ public final class PresentViewings {
    * As an edge's status has it.
    *
    * @param moved viewings that have just gone to another site, or lost their connection
-   * @param unnamed players that have stayed for a while with neither a mark nor a report to
-   *     give them a number
+   * @param unnamed players that have stayed for a while with neither a mark nor a report to give
+   *     them a number
    */
   @SuppressWarnings("ArrayRecordComponent") // It is only written as JSON.
   public record Snapshot(long[] playing, long[] moved, int unnamed) {}
