@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.config.Role;
 import com.lumendome.keys.LocalCluster;
 import com.lumendome.node.Node;
+import com.lumendome.state.MemoryLog;
 import com.lumendome.state.map.Fences;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.transport.http.Access;
 import com.lumendome.transport.http.Response;
 import java.io.IOException;
@@ -58,6 +60,26 @@ class FenceKeeperTest {
       Registrar restarted = registrar();
       new FenceKeeper(node, restarted).close();
       assertThat(whoIsAnswered(restarted)).containsExactly("b");
+    }
+  }
+
+  @Test
+  @KnownBug(journal = "restarted-registrars-seat-fenced-machine", failsWith = "who gets seats")
+  void aRegistrarThatWasNamedAsStoppedHoldsTheFenceWhenItStartsOutOfTheLogsReach(
+      @TempDir Path folder) throws IOException {
+    MemoryLog log = new MemoryLog();
+    new Fences.Raise(List.of("a")).proposeTo(log).join().orThrow();
+    Fences fences = log.part(Fences.KIND);
+    List<String> stopped = List.of("registrar2", "registrar3");
+    stopped.forEach(id -> new Fences.Hold(id, fences.ids()).proposeTo(log).join().orThrow());
+    assertThat(fences.gapsAround(List.of("a"), List.of(stopped))).isEmpty();
+
+    Path file = folder.resolve("cluster.yaml");
+    LocalCluster.create(file, 1);
+    try (Node node = new Node(file, "registrar3", Role.REGISTRAR)) {
+      Registrar restarted = registrar();
+      new FenceKeeper(node, restarted).close();
+      assertThat(whoIsAnswered(restarted)).as("who gets seats").doesNotContain("a");
     }
   }
 

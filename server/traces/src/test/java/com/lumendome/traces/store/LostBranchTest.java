@@ -1,5 +1,6 @@
 package com.lumendome.traces.store;
 
+import static com.lumendome.control.replica.LogWorld.ALL;
 import static com.lumendome.control.replica.LogWorld.MEMBERS;
 import static com.lumendome.state.erasures.Erasures.FIRST_GENERATION;
 import static com.lumendome.traces.UploadResult.RETRY;
@@ -16,6 +17,7 @@ import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.disk.Ledger;
 import com.lumendome.traces.disk.MemoryStorage;
+import com.lumendome.traces.operator.ShowErasure;
 import com.lumendome.traces.wire.Entry;
 import com.lumendome.traces.wire.ShowDelete;
 import java.io.IOException;
@@ -119,6 +121,29 @@ class LostBranchTest {
     assertThat(group.held("a")).as("chunks from before the delete").isEmpty();
   }
 
+  @Test
+  @KnownBug(journal = "lost-branch-outlives-delete", failsWith = "chunks from before the delete")
+  void aDeleteCoversThemAlsoIfTheDisksOwnReturnNeedsTheRebuild() throws IOException {
+    BranchingCluster cluster = new BranchingCluster(LogWorld.founded(1), 1);
+    BranchingCluster.Folders monday = cluster.copyFolders();
+    startFrom(monday, cluster);
+    assertThat(cluster.group.result(OLD)).isEqualTo(SAVED);
+    cluster.group.run(1);
+    BranchingCluster.Folders tuesday = cluster.copyFolders();
+    startFrom(monday, cluster);
+    new ShowErasure(cluster, cluster, cluster.group.random).decide(Chunks.SHOW, 0);
+
+    List<String> returning = List.of(STORES.getLast());
+    cluster.putBack(tuesday, returning);
+    cluster.start(returning);
+    assertThat(cluster.within(10, cluster::works)).as("works without a rebuild").isFalse();
+    cluster.rebuild("r1");
+    assertThat(cluster.within(10, cluster::works)).as("works after the rebuild").isTrue();
+    cluster.group.run(10);
+
+    assertThat(STORES).flatMap(cluster.group::held).as("chunks from before the delete").isEmpty();
+  }
+
   /** The registrars move back to machines that never rebooted, and so need no rebuild. */
   @Test
   void aLogThatGoesBackToTheRunOfItsDeleteTakesNothingThatWasSavedSince() {
@@ -164,6 +189,16 @@ class LostBranchTest {
     assertThat(restored.index()).isLessThan(lost.index());
     assertThat(cluster.group.stores.values())
         .allMatch(store -> store.hasErasedThrough(lost) && !store.hasErasedThrough(restored));
+  }
+
+  private static void startFrom(BranchingCluster.Folders folders, BranchingCluster cluster) {
+    cluster.putBack(folders, ALL);
+    cluster.start(ALL);
+    cluster.group.run(5);
+    cluster.rebuild("r1");
+    assertThat(cluster.within(10, cluster::works)).as("works after the restore").isTrue();
+    cluster.group.relay.follow(cluster.world.log("r1"));
+    cluster.group.run(1);
   }
 
   /** Returns that disk, which has a chunk in a generation that only the lost branch opened. */
