@@ -10,4 +10,4 @@
 
 **Cost.** A deliberate second cut with the same stretches needs the show's id. Each corrected entry grows by its recipe.
 
-**Test.** `RandomVersionsTest`, `CorrectionsIT.theManualsCorrectionsWorkInTheirOrderAndASecondTime`, `CorrectionSourceTest`.
+**Test.** `RandomVersionsTest`, `CorrectionsIT.theManualsCorrectionsWorkInTheirOrderAndASecondTime`, `EarlierCutsTest`.
