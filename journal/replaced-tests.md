@@ -339,7 +339,7 @@ The other rows of [What is still weaker](#what-is-still-weaker) stay. Most are p
 
 ## Version 0.8.0
 
-An independent model reader that wrote none of these changes read each one since `49abcb28`, up to `4c453a3c`. It ran only the tests that it then changed, and no outside case. No seed was changed, and no old test gained or lost the mark of a known bug. Tests that only gained assertions, or follow a renamed method, are not listed.
+An independent model reader that wrote none of these changes read each one since `49abcb28`, up to `6adde882`. It ran only the tests that it then changed, and no outside case. No seed was changed, and no old test gained or lost the mark of a known bug. Tests that only gained assertions, or follow a renamed method, are not listed.
 
 ### Still weaker in 0.8.0
 
@@ -349,6 +349,7 @@ The product does not pass the old form of these.
 |---|---|---|
 | `ShowDeleteTest.aStoreThatMissedIt…` | Stores take [an erasure from the log alone](named-erasures.md) | A store that hears its peers but not the log erased a deleted show within 1 s. It now keeps the chunks, and gives them to a read that names no entry of the log. Checked again: they reach neither its peers nor an export |
 | `RebuiltClusterTest.aReplacedDiskWithADelete…`, `Group.loseLog` | The log's restore now includes a rebuild, and the disk rejoins | The old story had no rebuild, and the disk had to keep apart. Played so, the disk reports no obstacle, but lacks a chunk that was saved after the restore. Replacing the other two disks in turn then lost that chunk. That takes a log that goes back unnoticed, as with machines' memory, which the manual forbids. What passes of that story is now `norDoesItIfTheLogHasGoneBackWithNoRebuild` |
+| `BatchedLinkTest`, which is new | Four of its five links were changed with the fix | Two that had been dropped pass, and are back. One is marked as a known bug. The fourth, 2.2 Mbps in batches of 204.8 ms, had been dropped, and [stalls in mid-play](bugs/batched-slow-link-stalls-early.md). It is back as an expected failure |
 | `RandomBranchesTest`, which is new | Its checker was changed twice after it had failed | It excuses [one open bug](bugs/lost-branch-outlives-delete.md), now no more widely than that |
 | `LogRestoreFaultsTest`, `RestoreHistory` | Revocations that come back are dated | Stricter than in 0.7.0: after a merge it owes what every copy held, not nothing. It still excuses a refused later ticket in another generation, which is [an open bug](bugs/hand-back-after-second-rebuild.md), and before the gate. Only the new, wider test owes less after a skip |
 
@@ -361,6 +362,7 @@ The product does not pass the old form of these.
 | `RandomVersionsTest`, which is new | After seed 6565 it left out every correction whose result was on sale only in the other codec. In 1,500 seeds, 15 of those 16 had a film in common, which the catalogue does know | It leaves out only those with no film in common either. For those the model was wrong, and nothing is checked. Seeds 0 to 1,499 and 6,000 to 6,999 pass |
 | `LedgerTest.aShowsDeleteThatIsRepeated…` | Its successor tests something else, so no test held that a repeated delete counts no later chunk | `TraceStoresIT` asserts both counts, at the route |
 | `Group`, `ErasuresTest`, the fuzz target `erasures` | They were moved to the delete in two steps. That of 0.7 still runs until an upgrade ends, and lost its tests at stores, in snapshots, in hand-backs and in the fuzzer | Each plays it again. `IntakeTest`, `UploadsAndDeletesTest` and the random histories play only the new one |
+| `CorrectionSourceTest.aCutOfTheLastRelease…` | A new class of the same name had overwritten it | It is `EarlierCutsTest`, unchanged |
 | `RouterTest`, a drained or dead sibling | Its successor waited 8 s for 6 | 6 s. The count is as exact: the old one asserted the bug of unused places |
 | `FormatGateTest.aNewLogBeginsPastTheGate…` | It asked only for the format of 0.7 | It asks for the newest |
 | `PictureWatchTest.endlessSeeking…` | Its bound of 64 parts followed the product's constant | It is the manual's 256 |
@@ -380,7 +382,7 @@ The product does not pass the old form of these.
 | `AccessClientTest.noKeyIsFree…`, `TicketJudgeTest`'s longest ticket | Generations have names, and tickets list them | Stricter |
 | `ViewingQueryTest` | The filter that it tested is gone | Stricter. It reads real files, also after an append and a delete |
 | `HeldCopiesTest.aReadThatMissesAFile…` | The patrol has a second, quick walk | As strict. It holds up both |
-| `ObjectStoreIT`'s plain rendition | Files have sums | Stricter. Every byte is read |
+| `ObjectStoreIT`'s plain rendition, `PlainSenderTest` | Files have sums | Stricter. Every byte is read, and the sender has real files under the same limits |
 | `RouterTest`'s bad lines of ranges | A bare address is now a range of one | As strict. `10.0.0.0/` takes its place, and `AddressRangesTest` holds the new meaning |
 | The fuzz targets `sibling-load` and of viewings' files | Their methods were replaced | As strict |
 | `BrowserViewerIT`'s probe of reports | A report with parts has another type | As strict |

@@ -10,6 +10,7 @@ import com.lumendome.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,7 +21,7 @@ class BatchedLinkTest {
   private static final Assets ASSETS = new Assets();
 
   @ParameterizedTest(name = "{0} Mbps, every {1} ms")
-  @CsvSource({"1.8, 102.4", "1.9, 80", "2.2, 150"})
+  @CsvSource({"1.8, 102.4", "1.9, 80", "2.2, 150", "2, 50", "3, 102.4"})
   void aSlowOneThatAllowsTheBaseLayerNeverStallsBetweenTwoSites(
       double mbps, double batchMs, @TempDir Path folder) throws IOException {
     Simulation.Checked run = play(mbps, batchMs, folder);
@@ -38,6 +39,12 @@ class BatchedLinkTest {
 
     assertThat(missed).isLessThan(15);
     assertThat(missed).as("missed deadlines").isZero();
+  }
+
+  @Test
+  @KnownBug(journal = "batched-slow-link-stalls-early", failsWith = "missed deadlines")
+  void norInMidPlayIfItWakesForEverySecondBeacon(@TempDir Path folder) throws IOException {
+    assertThat(missed(play(2.2, 204.8, folder))).as("missed deadlines").isZero();
   }
 
   private static long missed(Simulation.Checked run) {
