@@ -70,3 +70,5 @@ Release 0.8 changes erasures, revocations, the catalogue and the snapshot's form
 The entry that 0.7.0 wrote must go on meaning "format 2" when it is replayed, so the new gate has a name of its own. The snapshot begins as 0.7.0's does, and that release therefore stops with "from a later release" and not with a parse error.
 
 The freeze is smaller than the first: only what needs a new entry waits for `upgrade finish`.
+
+One upgrade of a playing cluster of 0.7.0 was run: `rolling-upgrade.yaml` cut to 90 viewers, on four cores and the loopback network. All 11 nodes were upgraded and `finish` ran. No deadline of 11,076 was missed, and all 2,268 chunks were saved. The players were the new release's.

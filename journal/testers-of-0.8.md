@@ -10,7 +10,7 @@ Every tester was a model that had not written the code. Each showed its finds on
 | 2 | The first fixes | Restores, fences and the upgrade | 3 | [A returning disk undid a show's delete](bugs/lost-branch-outlives-delete.md), which 0.7.0 did not do in that history |
 | 2 | The first fixes | Versions, plays and places | 6 | [A repeated cut revived a withdrawn trial](bugs/repeated-cut-revives-withdrawn-trial.md) |
 
-The first wave took 45 minutes, and the second 25. The seeded tests of versions had passed 10,000 sequences when the second wave found five bugs there. Their model has one title, takes each film as one file, and unpublishes all of a film's encodings together, and four of the five lay just outside that.
+The first wave took about 40 minutes, and the second 25. The seeded tests of versions had passed 10,000 sequences when the second wave found five bugs there. Their model has one title, takes each film as one file, and unpublishes all of a film's encodings together, and four of the five lay just outside that.
 
 No tester has tried the changes to renditions, input files, the pages, the handshake or slow links, nor the fixes of the second wave's finds.
 
