@@ -188,4 +188,5 @@ the fix, what was tried in vain, and its test.
 | [The log's size](log-size.md) | A snapshot is written beside the log's thread, into the file that becomes the log |
 | [One ledger of places](one-ledger-of-places.md) | Every way in passes one test of bytes, and siblings name whose places they hold |
 | [Judging by progress](judging-by-progress.md) | Bursts decide a start, and the last second's pace decides afterwards |
+| [The pages](pages.md) | Viewings are numbered by the mark that every hello carries, so the dashboard waits for no report |
 | [Testers of 0.8](testers-of-0.8.md) | What each wave of independent testers found, and the leads that are left |

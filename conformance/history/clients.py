@@ -26,7 +26,7 @@ TICKET_LIFE_S = 604_800  # longer than any clock is wrong
 PATIENCE_S = 6
 SHOWINGS = "/v1/showings"
 WELCOME, GOODBYE = 1, 12
-READ, PROPOSE = "/v1/control/read?format=2", "/v1/control/propose?format=2"
+READ, PROPOSE = "/v1/control/read?format=3", "/v1/control/propose?format=3"
 CONFIRM = "/v1/access/confirm"
 
 

@@ -71,7 +71,7 @@ class OperatorTasksIT {
             Privilege.TICKETS,
             "origin1 POST /v1/tickets",
             Privilege.TICKETS,
-            "registrar1 POST /v1/control/propose?format=2",
+            "registrar1 POST /v1/control/propose?format=3",
             Privilege.OPERATOR,
             "registrar1 POST /v1/control/rebuild",
             Privilege.OPERATOR,
