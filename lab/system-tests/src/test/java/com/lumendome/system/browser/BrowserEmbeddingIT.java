@@ -276,7 +276,7 @@ class BrowserEmbeddingIT {
                   """))
           .map(
               time ->
-                  60 * Integer.parseInt(time.split(":")[0]) + Integer.parseInt(time.split(":")[1]))
+                  60 * Integer.parseInt(time.split(":", 2)[0]) + Integer.parseInt(time.split(":", 2)[1]))
           .satisfies(times -> assertThat(times.getFirst()).isCloseTo(times.getLast(), within(1)));
     }
   }
