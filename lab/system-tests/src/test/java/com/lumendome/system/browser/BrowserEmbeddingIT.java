@@ -276,7 +276,8 @@ class BrowserEmbeddingIT {
                   """))
           .map(
               time ->
-                  60 * Integer.parseInt(time.split(":", 2)[0]) + Integer.parseInt(time.split(":", 2)[1]))
+                  60 * Integer.parseInt(time.split(":", 2)[0])
+                      + Integer.parseInt(time.split(":", 2)[1]))
           .satisfies(times -> assertThat(times.getFirst()).isCloseTo(times.getLast(), within(1)));
     }
   }
