@@ -363,6 +363,7 @@ The product does not pass the old form of these.
 | `LedgerTest.aShowsDeleteThatIsRepeated…` | Its successor tests something else, so no test held that a repeated delete counts no later chunk | `TraceStoresIT` asserts both counts, at the route |
 | `Group`, `ErasuresTest`, the fuzz target `erasures` | They were moved to the delete in two steps. That of 0.7 still runs until an upgrade ends, and lost its tests at stores, in snapshots, in hand-backs and in the fuzzer | Each plays it again. `IntakeTest`, `UploadsAndDeletesTest` and the random histories play only the new one |
 | `CorrectionSourceTest.aCutOfTheLastRelease…` | A new class of the same name had overwritten it | It is `EarlierCutsTest`, unchanged |
+| `StorefrontIT.theDashboardDrawsTheHeatMap` | A new look-up by id left the words that the look-up by title waits for | An unknown show comes before each |
 | `RouterTest`, a drained or dead sibling | Its successor waited 8 s for 6 | 6 s. The count is as exact: the old one asserted the bug of unused places |
 | `FormatGateTest.aNewLogBeginsPastTheGate…` | It asked only for the format of 0.7 | It asks for the newest |
 | `PictureWatchTest.endlessSeeking…` | Its bound of 64 parts followed the product's constant | It is the manual's 256 |
@@ -386,6 +387,7 @@ The product does not pass the old form of these.
 | `RouterTest`'s bad lines of ranges | A bare address is now a range of one | As strict. `10.0.0.0/` takes its place, and `AddressRangesTest` holds the new meaning |
 | The fuzz targets `sibling-load` and of viewings' files | Their methods were replaced | As strict |
 | `BrowserViewerIT`'s probe of reports | A report with parts has another type | As strict |
+| `CamerasIT`, `AddressRangesTest` | They make their films and cluster once | As strict |
 | The simulator's links, `TrialMaker` | Links may hand over in batches | As strict. Links without batches behave as before, and seeds under 5,000,000,000 keep their schedules, so only later ones draw batches |
 | The case [`failed-show-delete-returns`](ported-cases/failed-show-delete-returns.patch) | It holds up the delete's second step, since the first erases nothing | As strict. It still needs the erasure to reach one store alone |
 | [`limits_kit`](ported-cases/limits_kit.patch), `many-revocations-crash-origin`, `remembered-answers-fill-heap` | The log asks for `format=3` | As strict |

@@ -99,15 +99,15 @@ class StorefrontIT {
     try (Browser browser = new Browser()) {
       browser.open(cluster.up().dashboardLink());
       browser.find("#open-heat").click();
-      browser.find("#heat-show").sendKeys("other\n");
-      browser.awaitText("#heat-note", "no show has this id or title");
-      browser.find("#heat-show").clear();
       String id = api.get("/v1/viewings", "?viewer=a").at("/viewings/0/cid").asString();
-      browser.find("#heat-show").sendKeys(id.substring(0, 8) + "\n");
-      browser.awaitText("#heat-note", "^encore at 0:00");
-      browser.find("#heat-show").clear();
-      browser.find("#heat-show").sendKeys("encore\n");
-      browser.awaitText("#heat-note", "^encore at 0:00");
+      for (String name : List.of(id.substring(0, 8), "encore")) {
+        browser.find("#heat-show").clear();
+        browser.find("#heat-show").sendKeys("other\n");
+        browser.awaitText("#heat-note", "no show has this id or title");
+        browser.find("#heat-show").clear();
+        browser.find("#heat-show").sendKeys(name + "\n");
+        browser.awaitText("#heat-note", "^encore at 0:00");
+      }
       browser.find("#heat-time").sendKeys(Keys.RIGHT, Keys.RIGHT, Keys.RIGHT);
 
       browser.awaitText("#heat-note", "^encore at 0:03$");
