@@ -339,7 +339,7 @@ The other rows of [What is still weaker](#what-is-still-weaker) stay. Most are p
 
 ## Version 0.8.0
 
-An independent model reader that wrote none of these changes read each one since `49abcb28`, up to `6adde882`. It ran only the tests that it then changed, and no outside case. No seed was changed, and no old test gained or lost the mark of a known bug. Tests that only gained assertions, or follow a renamed method, are not listed.
+An independent model reader that wrote none of these changes read each one since `49abcb28`, up to `3648e0de`. It ran only the tests that it then changed, and no outside case. No seed was changed, and no old test gained or lost the mark of a known bug. Tests that only gained assertions, or follow a renamed method, are not listed.
 
 ### Still weaker in 0.8.0
 
@@ -390,4 +390,4 @@ The product does not pass the old form of these.
 | `CamerasIT`, `AddressRangesTest` | They make their films and cluster once | As strict |
 | The simulator's links, `TrialMaker` | Links may hand over in batches | As strict. Links without batches behave as before, and seeds under 5,000,000,000 keep their schedules, so only later ones draw batches |
 | The case [`failed-show-delete-returns`](ported-cases/failed-show-delete-returns.patch) | It holds up the delete's second step, since the first erases nothing | As strict. It still needs the erasure to reach one store alone |
-| [`limits_kit`](ported-cases/limits_kit.patch), `many-revocations-crash-origin`, `remembered-answers-fill-heap` | The log asks for `format=3` | As strict |
+| `OperatorTasksIT`, the history check's clients, [`contracts_kit`](ported-cases/contracts_kit.patch), [`limits_kit`](ported-cases/limits_kit.patch), `many-revocations-crash-origin`, `remembered-answers-fill-heap` | The log asks for `format=3` | As strict |
