@@ -11,4 +11,6 @@ These options were weighed on paper, and none was timed.
 | Have players report at once | It adds to the load of the edges that can least bear it |
 | Number a viewing by its viewer's name alone | Whoever reads an edge's status could test it for a name, and follow that from day to day |
 
-The choice was the viewer's name and the viewing's mark: the 24 bits of its number that every hello's counter already carries. Nothing new is sent. A player without a mark gets the same number from its first report, as before. The number hides a name less well than with 64 random bits, since a guess of a name can be tested in 16 million hashes.
+The choice was the viewer's name and the viewing's mark: the 24 bits of its number that every hello's counter already carries. Nothing new is sent. A player without a mark gets the same number from its first report, as before.
+
+The first form of this leaked: with 24 bits in place of 64, whoever holds the metrics credential could test a name in 16 million hashes. A reading of the change caught that before it was released. The hash now begins with the pass secret of the cluster's first ticket key, which all sites have and monitoring does not. `HeldReportsTest` checks the hash, and no test checks that an edge hands it the secret.

@@ -40,6 +40,7 @@ public final class PresentViewings {
   private record Stay(OptionalLong id, long sinceUs) {}
 
   private final LongSupplier clockUs;
+  private volatile String secret = "";
   private final Map<ViewingTap, Stay> stays = new ConcurrentHashMap<>();
   private final Map<Long, Long> movedAtUs = new ConcurrentHashMap<>();
 
@@ -58,8 +59,13 @@ public final class PresentViewings {
     stays.put(connection, new Stay(id, clockUs.getAsLong()));
   }
 
-  private static long idOf(String viewer, long marked) {
-    String name = Math.floorMod(marked, Hello.MARKS) + " " + viewer;
+  /** All sites need the same. Without one, a reader of the status could try each mark on a name. */
+  public void hideNamesBehind(String sharedSecret) {
+    secret = sharedSecret;
+  }
+
+  private long idOf(String viewer, long marked) {
+    String name = secret + " " + Math.floorMod(marked, Hello.MARKS) + " " + viewer;
     return Digest.of(name.getBytes(UTF_8)).word0() >>> (Long.SIZE - ID_BITS);
   }
 

@@ -10,6 +10,7 @@ import com.lumendome.host.Background;
 import com.lumendome.host.Causes;
 import com.lumendome.node.Node;
 import com.lumendome.node.control.ErasuresClient;
+import com.lumendome.state.access.AccessState;
 import com.lumendome.state.catalogue.ShowCatalogue;
 import com.lumendome.state.erasures.Erasures;
 import com.lumendome.tickets.NodeAccess;
@@ -146,6 +147,12 @@ public final class ViewingDesk implements AutoCloseable {
   }
 
   private void keepUp(Retention retention) throws IOException {
+    AccessState keys = log.part(AccessState.KIND);
+    keys.ticketKeyIds().stream()
+        .map(id -> keys.use(id).passSecret())
+        .filter(secret -> !secret.isEmpty())
+        .findFirst()
+        .ifPresent(viewings.audience()::hideNamesBehind);
     if (log.followsLeader()) {
       informedUs = MachineLoop.nowUs();
     }

@@ -177,6 +177,20 @@ class HeldReportsTest {
   }
 
   @Test
+  void thatNumberCannotBeMadeFromANameAndAMarkWithoutTheSitesSecret() {
+    sites.get("s1").viewings().audience().hideNamesBehind("the cluster's");
+    read("s1", 1);
+    Hello hello =
+        new Hello(
+            3 * Hello.MARKS + 42, 1, Hello.Need.DISPLACED, 10, START, LINK, Set.of(Ability.REPORT));
+    ViewingTap guess = sites.get("s2").viewings().tap("ann", new Digest(1, 2, 3, 4), hello);
+    guess.received(new Bid(1, false, START, LINK, 5, Pose.FRONT, List.of()));
+
+    assertThat(audience("s1").playing()).hasSize(1);
+    assertThat(audience("s2").playing()).hasSize(1).isNotEqualTo(audience("s1").playing());
+  }
+
+  @Test
   void aMovedViewingsLastStallIsTheLastThatAnySiteHeardOf() {
     Experience stalled = new Experience(300, 1_000, 2, 900, 0, 0, 0);
     read("s1", 1, stalled, Experience.NONE);
