@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.lumendome.control.FormatGate;
 import com.lumendome.media.Digest;
 import com.lumendome.state.erasures.ErasureChange.TakeOverStores;
+import com.lumendome.testing.KnownBug;
 import com.lumendome.traces.Chunks;
 import com.lumendome.traces.StoreGroups;
 import com.lumendome.traces.disk.Ledger;
@@ -66,6 +67,30 @@ class RebuiltClusterTest {
   /** As when running machines are put back with their memory. */
   @Test
   void norDoesItIfTheLogHasGoneBackWithNoRebuild() {
+    returnToALogThatHasGoneBackUnnoticed();
+
+    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(ANN));
+    assertThat(group.result(BOB)).isEqualTo(SAVED);
+  }
+
+  @Test
+  @KnownBug(journal = "stale-disk-passes-for-whole", failsWith = "the saved chunk")
+  void norDoesItPassForWholeWhenTheOtherDisksAreReplacedInTurn() {
+    returnToALogThatHasGoneBackUnnoticed();
+
+    for (String store : List.of("a", "b")) {
+      if (group.health("c").obstacle() == null) {
+        group.restartWith(store, new MemoryStorage());
+        group.run(15);
+      }
+    }
+
+    assertThat(ABC.stream().flatMap(store -> group.held(store).stream()))
+        .as("the saved chunk")
+        .contains(Chunks.id(ANN));
+  }
+
+  private void returnToALogThatHasGoneBackUnnoticed() {
     Map<String, MemoryStorage> images = new HashMap<>(group.disks);
     images.replaceAll((_, disk) -> disk.backup());
     save("a", new ShowDelete(Chunks.SHOW, FIRST_GENERATION).tombstone());
@@ -80,9 +105,6 @@ class RebuiltClusterTest {
 
     group.restartWith("c", skipped);
     group.run(15);
-
-    assertThat(exported(Group.TWO)).containsExactly(Chunks.id(ANN));
-    assertThat(group.result(BOB)).isEqualTo(SAVED);
   }
 
   /** They hold a delete that this cluster's log knows nothing of. */
