@@ -137,7 +137,11 @@ class ConcertIT {
     }
     String ticket = club.lumen(0, "ticket", "bergen", "bob");
     soon(() -> assertThat(text("/captions/pt-BR", ticket)).contains("Hei"));
-    assertThat(publish("oslo", "--from=bergen"))
+    assertThat(club.lumen(3, "publish", "oslo", "--from=bergen"))
+        .as("the way back leads to the first show, whose notes lack the edits")
+        .contains("other notes", "Unpublish " + oslo);
+    publish("tromso", "--from=oslo");
+    assertThat(publish("oslo", "--from=tromso"))
         .as("a retitled show has the id of a whole publish")
         .isEqualTo(oslo);
 
