@@ -391,3 +391,16 @@ The product does not pass the old form of these.
 | The simulator's links, `TrialMaker` | Links may hand over in batches | As strict. Links without batches behave as before, and seeds under 5,000,000,000 keep their schedules, so only later ones draw batches |
 | The case [`failed-show-delete-returns`](ported-cases/failed-show-delete-returns.patch) | It holds up the delete's second step, since the first erases nothing | As strict. It still needs the erasure to reach one store alone |
 | `OperatorTasksIT`, the history check's clients, [`contracts_kit`](ported-cases/contracts_kit.patch), [`limits_kit`](ported-cases/limits_kit.patch), `many-revocations-crash-origin`, `remembered-answers-fill-heap` | The log asks for `format=3` | As strict |
+
+### The last changes of 0.8.0
+
+A further independent model reader read these, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| `ConcertIT.editsOutlast…` expected success from a retitling that [dropped edits](bugs/title-changed-back-drops-edits.md) | Stricter. It expects the refusal, which names the same id, and still makes the round trip with an unedited show |
+| `OperatorTasksIT` and the history check's client state format 3 | As strict |
+| `OlderProgramTest` | Stricter. Format 2 must be refused too |
+| `RebuiltClusterTest` shares a set-up with a new known bug | As strict |
+
+`ported-cases/contracts_kit.patch` changes the same format number. It has been neither run nor read by anybody else.

@@ -140,8 +140,8 @@ class ConcertIT {
     assertThat(club.lumen(3, "publish", "oslo", "--from=bergen"))
         .as("the way back leads to the first show, whose notes lack the edits")
         .contains("other notes", "Unpublish " + oslo);
-    publish("tromso", "--from=oslo");
-    assertThat(publish("oslo", "--from=tromso"))
+    publish("narvik", "--from=oslo");
+    assertThat(publish("oslo", "--from=narvik"))
         .as("a retitled show has the id of a whole publish")
         .isEqualTo(oslo);
 
