@@ -404,3 +404,5 @@ A further independent model reader read these, and ran nothing.
 | `RebuiltClusterTest` shares a set-up with a new known bug | As strict |
 
 `ported-cases/contracts_kit.patch` changes the same format number. It has been neither run nor read by anybody else.
+
+`UncertainErasTest.aLostDeleteDoesNotCover…`, which is new, failed in 11 of 12 repeats on idle cores. It stands in for a restore with a rebuild beside running stores, and saved its chunk before they had heard of that, so in the generation from before. It now waits until each store has the rebuilt log, as stores that a restore has restarted must, and passed 14 of 14. Its assertion is unchanged.
