@@ -405,4 +405,4 @@ A further independent model reader read these, and ran nothing.
 
 `ported-cases/contracts_kit.patch` changes the same format number. It has been neither run nor read by anybody else.
 
-`UncertainErasTest.aLostDeleteDoesNotCover…`, which is new, failed in 11 of 12 repeats on idle cores. It stands in for a restore with a rebuild beside running stores, and saved its chunk before they had heard of that, so in the generation from before. It now waits until each store has the rebuilt log, as stores that a restore has restarted must, and passed 14 of 14. Its assertion is unchanged.
+`UncertainErasTest.aLostDeleteDoesNotCover…`, which is new, failed in 11 of 12 repeats on idle cores. It stands in for a restore with a rebuild beside running stores, and saved its chunk before they had heard of that, so in the generation from before. It now waits until each store has the rebuilt log, and passed 14 of 14. Another independent model reader found it as strict, and an ordinary restore safe. It also named a history that the wait may hide, which is among [the leads](testers-of-0.8.md#leads-that-nobody-has-followed).

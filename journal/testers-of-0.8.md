@@ -28,6 +28,8 @@ No tester has tried the changes to renditions, input files, the pages, the hands
 ## Leads that nobody has followed
 
 - **Restores.** A plain `control rebuild` once chose a returning store's log and lost a later delete. A cut-off trace group that a restored map lacks may confirm chunks that an earlier delete then erases. Expiry across generations is untested. `warm` still sends a bare index.
+- **A suspected loss, by reading.** Restored stores may catch up from a site that has been cut off since before a lost delete, and then confirm chunks in the old generation. A restore that knows that delete would leave them out of a backup, with status 0.
+- **A fenced sibling.** The outside case `skipped-machine-overbooks-link` passed in two of five runs on the final code. In the other three nothing was granted at all, since the restored machine refused all eight newcomers with "no room" beside its fenced sibling. The cause is not known.
 - **The map.** `map apply` moves a silent edge's address without `--stopped`, and can move all three stores of a group at once. If it dies between its commit and its fence, a repeat may not raise that. `drain SITE` stops at the first machine that is down. `status` compares neither signing files nor certificates for viewers.
 - **Traces.** A viewer's delete for the first camera's show leaves the other cameras' chunks. Kept crowd maps may outlive a removed group. With a whole group down, `heat` may answer 200 with fewer seconds.
 - **Plays.** Two records once lacked one second each, probably after a short seek. A player that backdates its start seems to escape the bound on its time.

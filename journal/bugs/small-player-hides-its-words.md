@@ -11,3 +11,5 @@
 **Cost.** Buttons are 36 px there, not 44.
 
 **Test.** `BrowserEmbeddingIT#aSmallPlayerHasRoomForWhatItSays`.
+
+**A fault of the first fix.** Once the controls had faded, the words moved down into their row, and "Turn the sound on" lay under controls that still take clicks. `BrowserVideoIT`, whose window is 240 px high, failed by that in one of two whole runs. The words now stay where they are while that button shows, and the same test checks it.

@@ -335,6 +335,9 @@ class BrowserEmbeddingIT {
           list.add(new Option(text));
           return list;
         });
+        inside('error').parentNode.classList.add('idle');
+        found.push(...lost(['allow-sound']));
+        inside('error').parentNode.classList.remove('idle');
         return [...found, ...lost(['notice', 'allow-sound', 'caption']), ...lists.filter(it => it.offsetWidth < 70).map(it => it.value)];
         """;
     assertThat(run(script)).isEqualTo(List.of());

@@ -145,7 +145,7 @@ class UncertainErasTest {
   @Test
   void aLostDeleteDoesNotCoverABackupOfWhatWasSavedAfterTheRebuild() throws IOException {
     first.lumen(0, "control rebuild", "--from", "registrar1", "--skip-silent");
-    // Stores that a restore has restarted hear the log before they save. These have run on.
+    // Stores that a restore has restarted catch up before they save. These have run on.
     try (ErasuresClient log = new ErasuresClient(first.cluster());
         OperatorClient operator = new OperatorClient(first.cluster(), Duration.ofSeconds(30))) {
       String heard = TraceServer.ERASED_PATH + "?" + TraceServer.query(log.position());
